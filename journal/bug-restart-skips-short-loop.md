@@ -10,5 +10,8 @@
 
 **Test.** `ShortLoopHandoverTest`.
 
-**Limits.** A copy of a loop that is later by over half of its period is also an earlier copy, and counts as that: it airs whole. If both ingests restart too,
+**A regression.** The independent check of the handover fixes (model-run) found 31 repeated payloads with a loop of 0.33 s and a copy that was 0.2 s later.
+The search now ends early only if the successor's input began no more than 20 ms before the predecessor's end. `OverlappingLoopTest` shows it.
+
+**Limits.** See [bug-looped-inputs-differ-by-half-a-period.md](bug-looped-inputs-differ-by-half-a-period.md). If both ingests restart too,
 nobody knows of the loop.

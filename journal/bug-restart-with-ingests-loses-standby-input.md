@@ -21,3 +21,7 @@ After a change without a takeover, up to 1.5 delays of input are uploaded twice.
 
 **Still open.** If the gateways restart too, that time is saved but does not air: the last test's last check is expected to fail. Ingests would have to hold
 back every new publisher until a standby has had the time to redial. That is not built, because feeds without a standby would lose input at short delays.
+
+**With a later copy.** The independent network check (model-run) delayed the standby's input by 400 ms. The recording ended before that copy had passed the
+downtime, and a replay omitted the packets whose timestamps overlapped the new epoch. The standby now records for its lag plus one timeout, so both
+epochs share payloads. `StandbyTest.RecordsUntilItsLaterCopyHasPassedTheDowntimeOfARestartedPublisher` shows it.

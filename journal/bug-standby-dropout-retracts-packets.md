@@ -12,6 +12,6 @@ does not count directly after a pause. If the safe checkpoint lies in a pause of
 
 **Tests.** `StandbyDropoutTest`, `StandbyPartitionTest`.
 
-**Cost.** If the active publisher dies within half a timeout of the encoder's stop, nobody supplies its last packets live.
+**Cost.** See [bug-crash-before-encoder-pause.md](bug-crash-before-encoder-pause.md).
 
-**Limit.** If the input returns before the network by more than that wait, the standby still takes over from before the pause. It cannot tell that from a pause of the encoder.
+**Limit.** If the input returns before the network by more than that wait, the standby still takes over from before the pause. See [bug-partitioned-standby-retracts-packets.md](bug-partitioned-standby-retracts-packets.md).

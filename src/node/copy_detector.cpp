@@ -34,6 +34,7 @@ std::optional<InputProbes> CopyDetector::get_probes() const {
 void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions) {
   size_t reply_count = 0;
   size_t result_count = 0;
+  Instant probe_time = kLongAgo;
   has_current_match_ = false;
   for (const auto& session : sessions) {
     const std::optional<PublishReply> reply = session->get_reply();
@@ -41,13 +42,16 @@ void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSes
     if (!reply || !reply->probe_result) continue;
     ++result_count;
     const ProbeResult& result = *reply->probe_result;
+    probe_time = std::max(probe_time, result.probe_time);
     if (!result.time_to_end || !reply->predecessor) continue;
     has_current_match_ = true;
     if (result.probe_time <= match_time_ || result.probe_time > reply->request_time) continue;
     match_time_ = result.probe_time;
+    miss_time_ = kNever;
     ++match_count_;
     copy_lag_ = match_time_ + std::clamp<Duration>(*result.time_to_end, 0s, kMaxInputLag) - reply->predecessor->time;
   }
+  if (!has_current_match_ && probe_time > match_time_) miss_time_ = std::min(miss_time_, probe_time);
   is_answered_ |= result_count > 0 && result_count == reply_count;
 }
 
@@ -57,10 +61,12 @@ bool CopyDetector::is_pending(Instant now, Duration delay) const {
 
 std::optional<BoundaryPayload> CopyDetector::find_boundary(const InputHistory& history, BoundaryPayload last) const {
   last.copy_lag = std::max(copy_lag_, Duration{});
-  // A probe is not found either if the input has passed `last`.
-  const bool is_copy =
-      has_current_match_ || match_count_ >= kConfirmingMatchCount || (has_match() && has_payload(history, last));
-  return is_copy ? std::optional(last) : std::nullopt;
+  if (has_current_match_ || match_count_ >= kConfirmingMatchCount) return last;
+  if (!has_match()) return {};
+  // A probe is not found either if the input has passed `last`. Padding recurs, so it cannot outweigh an earlier miss.
+  const bool has_early_miss = miss_time_ < last.time + last.copy_lag - kMaxArrivalError;
+  const size_t copy_count = count_copies(history, last);
+  return copy_count == 1 || (copy_count > 1 && !has_early_miss) ? std::optional(last) : std::nullopt;
 }
 
 }  // namespace feedrelay

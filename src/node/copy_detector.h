@@ -37,6 +37,7 @@ class CopyDetector {
   bool has_current_match_ = false;
   size_t match_count_ = 0;
   Instant match_time_ = kLongAgo;  // Of the newest probe that an ingest has found.
+  Instant miss_time_ = kNever;     // Of the first probe after that one that no ingest has found.
   Duration copy_lag_{};
 };
 

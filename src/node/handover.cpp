@@ -41,18 +41,20 @@ bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPay
   return now > last.time + last.copy_lag + delay / 3 && history.find_after(last.time) != history.end();
 }
 
-bool has_payload(const InputHistory& history, const BoundaryPayload& payload) {
+size_t count_copies(const InputHistory& history, const BoundaryPayload& payload) {
   const Instant time = payload.time + payload.copy_lag;
-  return std::any_of(history.find_after(time - kMaxCopySkew), history.find_after(time + kMaxCopySkew),
-                     [&](const InputHistory::Entry& entry) { return hash_payload(entry.payload) == payload.hash; });
+  return std::count_if(history.find_after(time - kMaxCopySkew), history.find_after(time + kMaxCopySkew),
+                       [&](const InputHistory::Entry& entry) { return hash_payload(entry.payload) == payload.hash; });
 }
 
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last) {
   const Instant time = last.time + last.copy_lag;
   auto start = history.find_after(time);
   Duration best_distance = Duration::max();
-  // From half of a period on, the next pass of an earlier copy is more likely than a later copy.
-  const Duration max_lag = std::clamp(last.loop_period.value_or(Duration::max()) / 2, Duration{}, kMaxCopySkew);
+  // An input that began after `last` has missed it, so a match from half of a period on is rather the next pass.
+  const bool may_match_next_pass = last.loop_period && history.find_after(time - kMaxArrivalError) == history.begin();
+  const Duration max_lag =
+      may_match_next_pass ? std::clamp(*last.loop_period / 2, Duration{}, kMaxCopySkew) : kMaxCopySkew;
   const auto end = history.find_after(time + max_lag);
   size_t match_count = 0;
   for (auto entry = history.find_after(time - kMaxCopySkew); entry != end; ++entry) {

@@ -11,6 +11,9 @@
 
 namespace feedrelay {
 
+// Of an estimated arrival time, by the jitter of inputs and links.
+inline constexpr Duration kMaxArrivalError = 20ms;
+
 // A payload of the other publisher. `time` is an estimate of its arrival there, on the local clock.
 struct BoundaryPayload {
   Instant time;
@@ -29,7 +32,8 @@ std::optional<LastPacket> find_last_packet(const Feed& feed);
 Duration get_max_copy_lag(Duration delay);
 // True once `history` has the input around `last`, which may arrive later here and may be held back.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);
-bool has_payload(const InputHistory& history, const BoundaryPayload& payload);
+// The number of entries that equal `payload`, within 1 s of its expected arrival.
+size_t count_copies(const InputHistory& history, const BoundaryPayload& payload);
 // The entry after `last`, the predecessor's last payload.
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last);
 

@@ -467,7 +467,7 @@ class Publisher::State final : public FeedProvider {
     const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay());
     if (std::exchange(is_recording_, needs_recording) == needs_recording) return;
     if (!needs_recording) return stamper_.replace_epoch(now);
-    spdlog::warn("no ingest answers the standby of feed {}, so it records its input", options_.feed);
+    spdlog::warn("the standby of feed {} hears of no active publisher, so it records its input", options_.feed);
     const auto first = history_.find_after(stamper_.get_last_arrival_time());
     if (first != history_.end()) stamper_.stamp_history(now, history_, first, first->arrival_time, false);
   }

@@ -72,6 +72,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     if (reply.coverage && (!coverage_ || reply.coverage->epoch != coverage_->epoch ||
                            reply.coverage->report_time > coverage_->report_time)) {
       coverage_ = reply.coverage;
+      if (request_time > coverage_time_ + timeout) coverage_resume_time_ = request_time;
       coverage_time_ = request_time;
     }
     view.merge(reply.view);
@@ -107,9 +108,11 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   }
   if (!view.active) return;
   // Ingests that have restarted accept a publisher although this one has the input since the previous one's end.
-  has_unaired_input_ |= active_ && !view.active->is_takeover &&
-                        view.active->term.publisher_id != active_->term.publisher_id &&
-                        (is_active_stale_ || view.active->is_newer_than(*active_));
+  // A replay recognizes the stream by the payloads that both have, so the recordings overlap by `timeout`.
+  if (has_same_stream_ && active_ && !view.active->is_takeover &&
+      view.active->term.publisher_id != active_->term.publisher_id &&
+      (is_active_stale_ || view.active->is_newer_than(*active_)))
+    recording_end_time_ = view_time_ + round_trip_ + input_lag_ + timeout;
   if (std::exchange(is_active_stale_, false)) {
     active_.reset();
     checkpoints_.clear();
@@ -263,11 +266,11 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
 
 // A replay can merge two recordings of one stream, but would return both of two different streams.
 bool StandbyMonitor::needs_recording(Instant now, Duration delay) {
-  has_unaired_input_ &= has_same_stream_;
+  if (now < recording_end_time_) return true;
   if (!has_same_stream_ || !active_) return false;
   if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) needs_recording_ = false;
   needs_recording_ |= now - view_time_ > delay;
-  return std::exchange(has_unaired_input_, false) || needs_recording_;
+  return needs_recording_;
 }
 
 Duration StandbyMonitor::estimate_transit(Duration delay) const {
@@ -363,10 +366,22 @@ bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& histor
     return duration >= timeout / 2 && now < pause.end_time + std::min(duration, max_wait);
   };
   if (missing_copy_time && is_recent(find_pause(now, history, *missing_copy_time), timeout * 3 / 2)) return true;
-  // An earlier pause is the encoder's. After a long partition, the active publisher is heard only once it has
-  // redialled.
+  // After a long partition, the active publisher is heard only once it has redialled.
+  const Duration redial_timeout = std::min(kRedialTimeout, delay / 2);
+  // Reports of a gateway rule out a partition, and the packets before the pause must air before their slots.
+  const bool has_gateway = view_time_ < coverage_time_ + timeout && view_time_ > coverage_resume_time_ + redial_timeout;
+  if (has_gateway && view_time_ > active_->heard_time + std::max(2 * timeout, delay / 4)) return false;
+  // An earlier pause is the encoder's.
   const InputPause pause = find_pause(now, history, active_->heard_time + timeout / 2);
-  return pause.start_time >= active_->heard_time - timeout / 2 && is_recent(pause, std::min(kRedialTimeout, delay / 2));
+  return pause.start_time >= active_->heard_time - timeout / 2 && is_recent(pause, redial_timeout);
+}
+
+bool StandbyMonitor::defer_takeover(Instant now, const InputHistory& history, Duration delay,
+                                    std::optional<Instant> missing_copy_time) {
+  if (!is_own_fault_likely(now, history, delay, missing_copy_time)) return false;
+  // If the active publisher has failed after all, `history` has the only copy of the packets before the pause.
+  needs_recording_ |= has_same_stream_ && view_time_ - active_->heard_time > delay;
+  return true;
 }
 
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
@@ -420,7 +435,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
     if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
     return {};
   }
-  if (is_own_fault_likely(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
+  if (defer_takeover(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
   // This publisher's input has failed too, and earlier.
   if (!position && find_content(history, is_copy_due ? history.find_after(copy_time) : later_input) == history.end())
     return {};

@@ -80,9 +80,13 @@ class StandbyMonitor {
   // After the newest checkpoint.
   std::optional<InputHistory::Iterator> find_newest_position(const InputHistory& history) const;
   // True during and shortly after a pause of this input that began with the active publisher's silence, or that
-  // contains `missing_copy_time`, when the newest checkpoint was due here.
+  // contains `missing_copy_time`, when the newest checkpoint was due here. While a gateway reports, the former
+  // counts only for the first two timeouts of the silence.
   bool is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
                            std::optional<Instant> missing_copy_time) const;
+  // Returns is_own_fault_likely, and then starts the recording after a silence of `delay`.
+  bool defer_takeover(Instant now, const InputHistory& history, Duration delay,
+                      std::optional<Instant> missing_copy_time);
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
@@ -117,7 +121,7 @@ class StandbyMonitor {
   bool is_active_stale_ = false;
   bool has_same_stream_ = false;  // As the last publisher that was compared.
   bool needs_recording_ = false;
-  bool has_unaired_input_ = false;  // The history is to be recorded once.
+  Instant recording_end_time_ = kLongAgo;  // By then, this input has passed a restarted publisher's downtime.
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};
@@ -128,6 +132,7 @@ class StandbyMonitor {
   std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
   std::optional<Coverage> coverage_;           // The newest one.
   Instant coverage_time_ = kLongAgo;           // The view time at which it was new.
+  Instant coverage_resume_time_ = kLongAgo;    // The end of the last timeout without a new one.
   Duration lag_{};                   // The age of the first requested packet that an ingest and all gateways lack.
   Instant missing_time_ = kLongAgo;  // Of that packet.
   Duration backlog_{};               // The part of lag_ that a join or a takeover has caused.

@@ -1,5 +1,6 @@
 #include "archive/stream_merger.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace feedrelay {
@@ -99,6 +100,12 @@ TEST(StreamMerger, DoesNotInterleaveTwoStreams) {
 TEST(StreamMerger, FinishesAnAiredEpochBeforeASuccessorThatAnUnairedOneLeadsTo) {
   EXPECT_EQ(merge_inputs({{"abcde"}, {"WXYZ", 70ms, false}, {"WXYZ01", 70ms}}), "abcdeWXYZ01");
   EXPECT_EQ(merge_inputs({{"abcde"}, {"UVWXYZ", 30ms, false}, {"WXYZ01", 70ms}}), "abcdeWXYZ01");
+}
+
+// An open bug: an epoch without a measured clock is not compared with one that has ended before it.
+TEST(StreamMerger, OmitsTheLaterCopyOfASuccessorThatWasKilledDuringItsHandover) {
+  const std::string payloads = merge_inputs({{"abcdefghij"}, {"cdefg", 1s, false}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payloads, "abcdefghij"), "abcdefghijcdefg");
 }
 
 TEST(StreamMerger, ATableThatTwoEncodersShareDoesNotAlignThem) {

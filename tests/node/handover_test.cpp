@@ -320,6 +320,48 @@ TEST_P(ShortLoopHandoverTest, AirsAllInputAfterAKilledPublisher) {
   expect_all_input([this] { kill_publisher(main_); });
 }
 
+// A pass takes 330 ms, and the successor's input begins 50 ms before the predecessor's ends.
+class OverlappingLoopTest : public HandoverTest {
+ protected:
+  void run_handover() {
+    main_.encoder.get_payload = spare_.encoder.get_payload = [](uint64_t number) { return number % 66; };
+    encode_for(3950ms);
+    start_publisher(spare_);
+    encode_for(50ms);
+    finish_publisher(main_);
+    encode_for(2s);
+    network_.run_for(kDelay + 1s);
+  }
+};
+
+TEST_F(OverlappingLoopTest, ACopyThatIsLaterByOverHalfOfAPeriodRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 40;
+  run_handover();
+  expect_whole_stream(220ms);
+}
+
+// An open bug: this input equals a copy that is later by 4 packets.
+TEST_F(OverlappingLoopTest, ACopyThatIsLaterByOverAPeriodRepeatsNoPass) {
+  spare_.encoder.latency_packets = 70;
+  run_handover();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1200 - 70), "releases_");
+}
+
+TEST_F(HandoverTest, RecurringPaddingIsNoLaterCopy) {
+  // Every tenth payload is padding, as is the predecessor's last one. The successor's first ones recur after 1.6 s.
+  main_.encoder.get_payload = spare_.encoder.get_payload = [](uint64_t number) -> uint64_t {
+    if (number % 10 == 9) return 9;
+    return number >= 1030 && number < 1035 ? number - 320 : number;
+  };
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(1150ms);
+  start_publisher(spare_);
+  encode_for(2s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 800 + 400);
+}
+
 TEST_F(HandoverTest, AnotherStreamWithAFewEqualPayloadsIsNoLaterCopy) {
   constexpr uint64_t kOtherBase = 1'000'000;
   spare_.encoder.get_payload = [](uint64_t number) { return number < 890 ? number - 380 : kOtherBase + number; };

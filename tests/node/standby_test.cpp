@@ -409,6 +409,44 @@ TEST_F(StandbyDropoutTest, ATakeoverKeepsThePacketsThatOnlyTheActivePublisherHad
   EXPECT_GE(releases_.at(find_takeover() - 1).payload, 845);
 }
 
+// An open bug: the standby cannot tell its dropout from a pause of the encoder, and cuts before it.
+TEST_F(StandbyDropoutTest, RetractsNoPacketIfTheInputReturnsLongBeforeTheNetwork) {
+  start_dropout(500ms);
+  cut_links_ = {{kStandby, kIngest0}, {kMain, kIngest1}, {kGateway, kIngest1}};
+  encode_for(1500ms);
+  cut_links_.clear();
+  encode_for(4s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1900), "releases_");
+}
+
+// The parameter is the duration of a pause that begins 100 ms after the active publisher's failure.
+class EncoderPauseTest : public StandbyTest, public testing::WithParamInterface<Duration> {
+ protected:
+  void kill_publisher_before_pause() {
+    kill_publisher(main_);
+    encode_for(100ms);
+    network_.run_for(GetParam());
+    encode_for(2s);
+    network_.run_for(kDelay + 1s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Durations, EncoderPauseTest, testing::Values(1200ms, 3s, 10s));
+
+TEST_P(EncoderPauseTest, TheStandbyAirsThePacketsBeforeThePause) {
+  encode_for(4s);
+  kill_publisher_before_pause();
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_EQ(releases_.size(), 1220);
+}
+
+TEST_P(EncoderPauseTest, TheStandbyRecordsThePacketsBeforeThePauseWithoutAGateway) {
+  encode_for(4s);
+  cut_links_ = {{kGateway, kIngest0}, {kGateway, kIngest1}};
+  kill_publisher_before_pause();
+  for (uint64_t number = 800; number < 1220; ++number) ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
+}
+
 TEST_F(StandbyTest, CutsEarlierIfTheGatewayFailsWithThePublisher) {
   encode_for(4s);
   cut_links_ = {{kGateway, kEdge}};
@@ -434,6 +472,22 @@ TEST_F(StandbyTest, RecordsTheDowntimeOfAPublisherThatRestartsWithItsIngestsAndG
   // An open bug: no relay knows of the standby, so the ingests accept the restarted publisher.
   network_.run_for(kDelay + 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1600), "releases_");
+}
+
+TEST_F(StandbyTest, RecordsUntilItsLaterCopyHasPassedTheDowntimeOfARestartedPublisher) {
+  standby_.encoder.latency_packets = 1s / kPacketInterval;
+  encode_for(4s);
+  kill_publisher(main_);
+  cut_off(kStandby);
+  encode_for(1s);
+  restart_ingest(kIngest0);
+  restart_ingest(kIngest1);
+  restart_relay(kGateway);
+  cut_links_.clear();
+  start_publisher(main_);
+  encode_for(5s);
+  for (uint64_t number = 800; number < 1000; ++number) ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
+  EXPECT_FALSE(standby_.saved_payloads.contains(1500));
 }
 
 TEST_F(StandbyTest, RemembersTheLagOfItsCopyOverAnOutage) {
