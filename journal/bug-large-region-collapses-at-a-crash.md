@@ -9,14 +9,17 @@
 | Load | Fix |
 |---|---|
 | Each edge sent four heartbeats a second to every gateway, and each was relayed alone: 12,700 messages a second, and 31,000 in `weak-subscribers.toml`. That came with [an earlier fix](bug-short-edge-outage-blamed-on-holder.md) | In a large region only the leader gets all four, and relayed ones travel in batches: 2,300 messages |
-| Edges that had CPU time but no supply told their subscribers nothing, so each pause of the search ended with 4,000 probes a second | A gateway says that it lacks CPU time, and its edges pass that on. Subscribers pause meanwhile, and resume at random times. The edges take no newcomers or moves |
+| Edges that had CPU time but no supply told their subscribers nothing, so each pause of the search ended with 4,000 probes a second | A gateway says that it lacks CPU time, and its edges pass that on. Subscribers pause meanwhile, and resume at random times. The edges take no newcomers |
 | Edges that had restarted reported room before they had measured the host, and got the whole queue: 4,300 handshakes a second | `AdmissionPacer` |
 | A queue kept all edges at the report rate of an alert | A queue that waits for CPU time raises none |
 | A failed gateway's queue, and the subscribers of failed edges, made their handshakes within a second | In a busy region they take 6 s and 10 s. A search for a source starts later there, with four probes |
 
+**Found by the independent network test (model-run) in the first version.** After one stall of the gateways, a subscriber stayed at an edge that was then cut off from them. Such an edge now stops
+reporting the shortage, and its subscribers move to their standbys. The others accept moves and repair claims, and a subscriber that stays late tries its standby every one to eight delays.
+
 **Tried.** The same pause and damping in a region of 18 edges delivered less during a shortage of the whole host, in one run. Giving spare capacity to shed subscriptions by rank changed nothing.
 
-**Tests.** `BusyRegionTest.*`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
+**Tests.** `BusyRegionTest.*`, `AdmissionGuard.LateGateways…`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
 
 **Cost.** After a shortage of 3 s or more, the queue takes up to 5 s longer. In a region without spare CPU time, a subscriber lacks a standby for up to 10 s, and starts a search up to a quarter
 of the delay later. During a shortage of a large region's gateways, and for up to 5.5 s afterwards, a subscriber with half of its margin does not leave an edge that is merely slow.

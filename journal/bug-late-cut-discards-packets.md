@@ -11,4 +11,6 @@ then skipped as many of the successor's packets as it had released since, which 
 **Fix.** A subscriber keeps its held packets if the takeover is over a third of a delay old (`Epoch::truncate_late`). It continues after the successor's copy of its last payload.
 Without such a copy it skips no packet whose slot is over 250 ms later (`takeover_overlap.cpp`).
 
+**Still open.** If the standby's input is earlier, the slots of its next packets have passed by that lead, and they are reported as a gap.
+
 **Tests.** `LateTakeoverTest.*`.

@@ -331,6 +331,17 @@ class Selector final : public EdgeSelector {
     wakeup_.schedule(now + host_.get_delay() / 10);
   }
 
+  // During a shortage of the gateways, an edge that does not report it and delivers nothing hears none of them. The
+  // standby cannot prove its supply then, but a paused subscriber pulls from its first edge.
+  void leave_isolated_edge(Instant now) {
+    std::vector<EdgeSession>& sessions = pool_.get_sessions();
+    if (sessions.size() < 2 || !search_.is_short_of_time(now) || !sessions[1].is_usable() ||
+        host_.reports_gateway_shortage(sessions[0].peer) || !host_.reports_gateway_shortage(sessions[1].peer))
+      return;
+    pool_.move_to_front(sessions[1]);
+    assign_claims(now);
+  }
+
   // An edge that is about to replace the primary one is no standby.
   bool has_standby(Instant now) {
     const std::vector<EdgeSession>& sessions = pool_.get_sessions();
@@ -360,7 +371,6 @@ class Selector final : public EdgeSelector {
     for (const EdgeSession& session : sessions) {
       if (host_.is_down(now, session.peer) || session.denial != Denial::kNone) continue;
       (host_.reports_gateway_shortage(session.peer) ? status.has_starved_edge : status.has_supplied_edge) = true;
-      if (&session == sessions.data()) status.is_primary_supplied = status.has_supplied_edge;
     }
     return status;
   }
@@ -374,8 +384,12 @@ class Selector final : public EdgeSelector {
     assign_claims(now);
     const SearchPause::Status status = review_overloads(now);
     pool_.set_throttled(!is_backing_off && pause_.update(now, status, random_));
-    if (pool_.is_throttled()) {
+    // Between two pauses for late gateways, the standby is enough to leave a faulty primary edge.
+    const bool tries_only_standby =
+        !is_backing_off && status.has_starved_edge && !status.has_supplied_edge && has_standby(now);
+    if (pool_.is_throttled() || tries_only_standby) {
       pause_search(now);
+      leave_isolated_edge(now);
       return list_edges();
     }
     if (is_backing_off) {

@@ -37,15 +37,13 @@ bool SearchPause::awaits_gateways(Instant now, const Status& status, Random& ran
   // Edges learn of a shortage at different times. A lasting difference means that they reach different gateways.
   disagreement_start_ =
       status.has_starved_edge && status.has_supplied_edge ? std::min(disagreement_start_, now) : kNever;
-  // The primary edge may have a fault of its own too, so a subscriber that stays late searches now and then.
+  // The primary edge may have a fault of its own too, so a subscriber that stays late tries another now and then.
   if (status.margin >= status.delay / 4 || !status.has_starved_edge) {
     retry_time_ = kNever;
   } else if (retry_time_ == kNever || now >= retry_time_ + kSearchTime) {
     retry_time_ = now + random.draw_duration(status.delay, kMaxPause * status.delay);
   }
-  if (status.has_starved_edge && !status.is_primary_supplied && now < retry_time_ &&
-      disagreement_start_ > now - status.delay / 2)
-    return true;
+  if (status.has_starved_edge && now < retry_time_ && disagreement_start_ > now - status.delay / 2) return true;
   return now - gateway_shortage_time_ < resume_delay_ && status.has_supplied_edge && status.margin > status.delay / 2;
 }
 

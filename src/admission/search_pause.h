@@ -30,7 +30,6 @@ class SearchPause {
     // some edge does not.
     bool has_starved_edge = false;
     bool has_supplied_edge = false;
-    bool is_primary_supplied = false;  // It is one of the latter.
   };
 
   // `edge` has said that it is short of CPU time.

@@ -94,6 +94,21 @@ TEST(AdmissionGuard, RepairClaimGetsOnlySpareCapacityAndOpensNoFeedOnASaturatedE
   }
 }
 
+TEST(AdmissionGuard, LateGatewaysPreventNoFailover) {
+  Claim claim = make_claim(7, obtain_ticket());
+  for (const ClaimKind kind : {ClaimKind::kRepair, ClaimKind::kMove}) {
+    EdgeFixture fixture(100);
+    fixture.edge_host.has_gateway_shortage = true;
+    for (int step = 0; step < 20; ++step) fixture.advance_time(100ms);
+    const PeerId peer = fixture.connect_peer(make_holder("alice"));
+    claim.kind = kind;
+    EXPECT_FALSE(send_claim(fixture, peer, claim).is_saturated);
+    EXPECT_EQ(fixture.edge_host.permitted_feeds[peer], "a");
+    EXPECT_EQ(send_claim(fixture, fixture.connect_peer(make_holder("bob")), make_claim(8)).denial,
+              Denial::kCpuSaturated);
+  }
+}
+
 TEST(AdmissionGuard, TicketIsBoundToCertificateFeedSubscriptionAndExpiry) {
   const Claim claim = make_claim(7, obtain_ticket());
   const auto get_denial = [](const std::string& holder, const Claim& sent, Duration age = 0s) {

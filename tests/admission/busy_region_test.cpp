@@ -96,5 +96,21 @@ TEST_F(BusyRegionTest, ADrainingEdgeDoesNotWaitForDeferredStandbys) {
   EXPECT_GT(subscriber.dial_count, dial_count);
 }
 
+TEST_F(BusyRegionTest, ALateSubscriberLeavesTheOnlyEdgeThatReportsNoGatewayShortage) {
+  FakeHost& subscriber = *region_.get_subscribers().front();
+  FakeHost* edge = subscriber.find_pulled_edge();
+  for (size_t index = 0; index < kEdgeCount; ++index) region_.get_edge(index).has_gateway_shortage = true;
+  region_.run_for(3s);
+  subscriber.margin = subscriber.get_delay() / 3;
+  region_.run_for(1s);
+  const auto get_first_edge = [&] {
+    return subscriber.links.at(dynamic_cast<EdgeSelector&>(*subscriber.service).get_edges().front()).remote;
+  };
+  EXPECT_EQ(get_first_edge(), edge);
+  edge->has_gateway_shortage = false;
+  region_.run_for(300ms);
+  EXPECT_NE(get_first_edge(), edge);
+}
+
 }  // namespace
 }  // namespace feedrelay

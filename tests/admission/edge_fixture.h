@@ -25,9 +25,14 @@ class EdgeFixture {
       permitted_feeds[peer] = terms.feed;
       service_terms[peer] = terms;
     }
-    WorkerLoad get_load() const override { return {utilization, 0, served_fraction}; }
+    WorkerLoad get_load() const override {
+      return {.cpu_utilization = utilization,
+              .served_fraction = served_fraction,
+              .has_gateway_shortage = has_gateway_shortage};
+    }
     std::optional<double> find_payload_bytes(const std::string& /*feed*/) const override { return 1316; }
 
+    bool has_gateway_shortage = false;
     double utilization = 0;
     double served_fraction = 1;
     std::deque<Buffer> node_messages;

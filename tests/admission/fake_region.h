@@ -45,9 +45,11 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   void disconnect(PeerId peer) override;
   bool is_healthy(Instant now, PeerId edge) const override { return !is_down(now, edge); }
   bool is_down(Instant now, PeerId edge) const override;
-  bool reports_gateway_shortage(PeerId /*edge*/) const override { return false; }
+  bool reports_gateway_shortage(PeerId edge) const override {
+    return links.contains(edge) && links.at(edge).remote->has_gateway_shortage;
+  }
   bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
-  Duration get_margin(Instant /*now*/) const override { return get_delay(); }
+  Duration get_margin(Instant /*now*/) const override { return margin.value_or(get_delay()); }
   Duration get_delay() const override;
   bool needs_candidates() const override { return has_impaired_edges || lacks_source; }
   void report_verdict(Instant now, const Verdict& verdict) override { verdicts.emplace_back(now, verdict); }
@@ -89,6 +91,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   Duration clock_error{};                // From the next start on.
   std::optional<CloseReason> rejection;  // Of every subscriber's handshake.
   double utilization = 0;
+  bool has_gateway_shortage = false;
   std::optional<double> payload_bytes = 1316;  // Of every feed. Empty while they are off the air.
   std::string off_air_feed;
   size_t sent_bytes = 0;
@@ -97,6 +100,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   std::optional<PeerId> pulled_peer;
   Instant query_time = kNever;
   bool lacks_source = false;
+  std::optional<Duration> margin;  // By default the whole delay.
   Instant delivery_time = kNever;
   Duration longest_outage{};
   size_t dial_count = 0;       // Including probes.

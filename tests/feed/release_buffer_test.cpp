@@ -401,5 +401,9 @@ TEST_F(LateTakeoverTest, ALossInTheActiveInputRepeatsNoPayload) {
   EXPECT_EQ(run_takeover({20, 25}, {}, 150ms), list_payloads({20, 25}));
 }
 
+TEST_F(LateTakeoverTest, KnownFailureAnEarlierCopyCostsNoPacket) {
+  EXPECT_NONFATAL_FAILURE(run_takeover({}, {}, -150ms), "gap");
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -68,4 +68,6 @@ void visit_packed(FieldFuzzer& fuzzer, Number& number, std::optional<Value>& val
   fuzzer(number, value);
 }
 
+inline void visit_flags(FieldFuzzer& fuzzer, bool& first, bool& second) { fuzzer(first, second); }
+
 }  // namespace feedrelay
