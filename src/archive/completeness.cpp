@@ -7,9 +7,6 @@
 namespace feedrelay {
 namespace {
 
-// A publisher stamps its input with the arrival time, and may hold it this long before it publishes it.
-constexpr Duration kMaxInputHoldTime = 1s;
-
 // Both times are exclusive. One that is not set is unbounded.
 bool is_selected(const Selection& selection, std::optional<WallTime> begin, std::optional<WallTime> end) {
   return (!begin || !end || *begin < *end) && (!begin || !selection.to || *begin + 1ns < *selection.to) &&

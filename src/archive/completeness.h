@@ -7,6 +7,9 @@
 
 namespace feedrelay {
 
+// A publisher stamps its input with the arrival time, and may hold it this long before it publishes it.
+inline constexpr Duration kMaxInputHoldTime = 1s;
+
 // Adds the doubts that `stream` raises about `selection`, whose `from` is not before the client's grant. An epoch
 // without marks, which version 0.2.0 or earlier has recorded, raises none.
 void add_doubts(const Selection& selection, SurveyPurpose purpose, const MergedEpochs& epochs,

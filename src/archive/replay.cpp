@@ -56,6 +56,8 @@ class ReplayClient::State {
     ReplayPlan plan = plan_replay(selection, listing, survey.get_replies());
     parts_ = std::move(plan.parts);
     gaps_.resize(parts_.size());
+    continuous_times_.resize(parts_.size());
+    uncovered_spool_times_ = std::move(plan.replaced_spool_times);
     merger_.emplace(std::move(plan.inputs));
   }
 
@@ -91,6 +93,12 @@ class ReplayClient::State {
           step_->kind == Kind::kPacket ? deliver_packet(now, index, step_->record) : read_part(now, index);
       if (ready_time > now) return ready_time;
     }
+    // A replay fills a pause from the replaced epoch, once that is saved.
+    if (std::ranges::any_of(uncovered_spool_times_.get_ranges(), is_pause)) {
+      result_.problems.push_back(
+          fmt::format("feed {} has a pause, for which a replaced publisher may have packets in its spool",
+                      options_.selection.feed));
+    }
     const bool is_empty = result_.packet_count == 0 && result_.gap_packet_count == 0;
     finish(now, ReplayOutcome::kIncomplete, is_empty ? describe_empty_result() : "");
     return kNever;
@@ -103,26 +111,31 @@ class ReplayClient::State {
       gaps_[index].add(gap->range);
     } else if (auto* run = std::get_if<PacketRun>(&item)) {
       trim_run(*run);
-      if (!parts_[index].replaced_spool_times.is_empty()) {
-        for (const PacketRecord record : *run) check_pause(parts_[index], AirTime::to_position(record.timestamp));
-      }
+      cover_spool_times(index, *run);
       merger_->add_run(index, std::move(*run));
     } else {
-      check_pause(parts_[index], kEndOfSequences);
       merger_->end_input(index);
     }
     return now;
   }
 
-  // The next packet of `part` is at `position`. A replay fills a pause from the replaced epoch, once that is saved.
-  void check_pause(ReplayPart& part, Sequence position) {
-    SequenceRange& times = part.replaced_spool_times;
-    const Sequence pause_begin = std::exchange(times.begin, std::clamp(position, times.begin, times.end));
-    if (AirTime::to_time(times.begin) - AirTime::to_time(pause_begin) <= kMaxSeamlessPause) return;
-    result_.problems.push_back(fmt::format(
-        "epoch {} of feed {} has a pause, for which the publisher that it replaced may have packets in its spool",
-        static_cast<uint64_t>(part.stream.epoch), part.stream.feed));
-    times = {};
+  void cover_spool_times(size_t index, const PacketRun& run) {
+    const std::optional<Duration> shift = parts_[index].aired_shift;
+    if (!shift || uncovered_spool_times_.is_empty()) return;
+    SequenceRange& times = continuous_times_[index];
+    for (const PacketRecord record : run) {
+      const Sequence position = AirTime::to_position(record.timestamp + *shift);
+      if (is_pause({times.end, position})) {
+        uncovered_spool_times_.remove(times);
+        times.begin = position;
+      }
+      times.end = std::max(times.end, position + 1);
+    }
+    uncovered_spool_times_.remove(times);
+  }
+
+  static bool is_pause(SequenceRange times) {
+    return AirTime::to_time(times.end) - AirTime::to_time(times.begin) > kMaxSeamlessPause;
   }
 
   // A hole at either end of the range may have been filled with packets that lie outside the time range.
@@ -166,7 +179,9 @@ class ReplayClient::State {
   ReplayListener& listener_;
   ReplayFetcher fetcher_;
   std::vector<ReplayPart> parts_;
-  std::vector<RangeSet> gaps_;  // Of each part. They are reported when the output has reached them.
+  std::vector<RangeSet> gaps_;                   // Of each part. They are reported when the output has reached them.
+  std::vector<SequenceRange> continuous_times_;  // Of each part, from its last pause to its last packet read.
+  RangeSet uncovered_spool_times_;  // ReplayPlan::replaced_spool_times, without those at which an epoch has packets.
   std::optional<StreamMerger> merger_;
   std::optional<StreamMerger::Step> step_;  // Waits for the archives or the listener.
   ReplayResult result_;

@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+#include "archive/completeness.h"
+
 namespace feedrelay {
 namespace {
+
+// After a longer time without an epoch, a replaced publisher that has not reported is presumed to have stopped.
+// Otherwise a host that never returns would make the replays of all later events incomplete.
+constexpr Duration kMaxSuccessorDowntime = 1h;
 
 // The selected range of each epoch, with the deleted packets that lie between those of the listed epochs.
 std::map<EpochId, SequenceRange> extend_over_deletions(const Listing& listing, const MergedEpochs& epochs,
@@ -47,24 +53,55 @@ RangeSet select_owed_packets(const MergedEpoch& epoch, const EpochTimeline& time
   return packets;
 }
 
-SequenceRange find_replaced_spool_times(const Selection& selection, const MergedEpochs& epochs,
-                                        const EpochTimeline& timeline, const RecordedEpoch& recorded) {
-  const std::optional<EpochCut>& cut = epochs.at({recorded.feed, recorded.epoch}).knowledge.air_time.get_cut();
-  const auto found = cut ? epochs.find({recorded.feed, cut->epoch}) : epochs.end();
-  if (found == epochs.end() || cut->epoch == recorded.epoch || !found->second.knowledge.marks) return {};
-  const MergedEpoch& replaced = found->second;
+// The times after `cut` at which `replaced` may have unsaved packets, plus `shift`.
+SequenceRange find_unsaved_times(const MergedEpoch& replaced, const EpochCut& cut, Duration shift) {
+  if (!replaced.knowledge.marks || replaced.is_deleted()) return {};
   const EpochMarks& marks = *replaced.knowledge.marks;
   RangeSet unsaved{{0, marks.has_ended ? marks.published_end : kEndOfSequences}};
-  unsaved.remove(SequenceRange{0, std::max(cut->end, marks.first_unsaved)});
+  unsaved.remove(SequenceRange{0, std::max(cut.end, marks.first_unsaved)});
   unsaved.remove(replaced.knowledge.known);
-  if (unsaved.is_empty() || replaced.is_deleted()) return {};
-  const Duration offset = timeline.get_shift(cut->epoch) - timeline.get_shift(recorded.epoch);
-  const auto [first_time, last_time] = replaced.find_time_bounds(unsaved.get_bounds());
-  const WallTime begin = std::max({first_time + offset, recorded.first_timestamp, selection.from.value_or(WallTime{})});
-  WallTime end = selection.to.value_or(recorded.last_timestamp);
-  if (!recorded.is_recording) end = std::min(end, recorded.last_timestamp);
-  if (marks.has_ended) end = std::min(end, last_time + offset);
+  if (unsaved.is_empty()) return {};
+  auto [first_time, last_time] = replaced.find_time_bounds(unsaved.get_bounds());
+  if (unsaved.get_bounds().begin >= marks.published_end)
+    first_time = std::max(first_time, marks.published_time - kMaxInputHoldTime);
+  return {AirTime::to_position(first_time + shift),
+          marks.has_ended ? AirTime::to_position(last_time + shift) + 1 : kEndOfSequences};
+}
+
+// On the common axis. An open or deleted end of the selection is the first or last packet of `listing`.
+SequenceRange find_selected_times(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
+                                  const EpochTimeline& timeline) {
+  const RecordedEpoch& first = listing.epochs.front();
+  const RecordedEpoch& last = *std::ranges::max_element(listing.epochs, {}, [&](const RecordedEpoch& recorded) {
+    return recorded.last_timestamp + timeline.get_shift(recorded.epoch);
+  });
+  WallTime begin = selection.from.value_or(first.first_timestamp) + timeline.get_shift(first.epoch);
+  WallTime end = selection.to.value_or(last.last_timestamp) + timeline.get_shift(last.epoch);
+  const WallTime first_time = first.first_timestamp + timeline.get_shift(first.epoch);
+  const WallTime last_time = last.last_timestamp + timeline.get_shift(last.epoch);
+  if (epochs.at({first.feed, first.epoch}).knowledge.deleted.contains(first.range.begin - 1))
+    begin = std::max(begin, first_time);
+  if (epochs.at({last.feed, last.epoch}).knowledge.deleted.contains(last.range.end)) end = std::min(end, last_time);
   return begin < end ? AirTime::make_range(begin, end) : SequenceRange{};
+}
+
+// A replaced publisher that is cut off goes on recording, during its successor's epoch and all that follow it.
+RangeSet find_replaced_spool_times(const MergedEpochs& epochs, const EpochTimeline& timeline) {
+  RangeSet event_times;
+  for (const auto& [stream, epoch] : epochs) {
+    event_times.add(AirTime::make_range(timeline.get_start_time(stream.epoch),
+                                        timeline.get_end_time(stream.epoch) + kMaxSuccessorDowntime));
+  }
+  RangeSet times;
+  for (const auto& [stream, successor] : epochs) {
+    const std::optional<EpochCut>& cut = successor.knowledge.air_time.get_cut();
+    const auto replaced = cut ? epochs.find({stream.feed, cut->epoch}) : epochs.end();
+    if (replaced == epochs.end() || cut->epoch == stream.epoch) continue;
+    const auto since_takeover = event_times.find_next(AirTime::to_position(timeline.get_start_time(stream.epoch)));
+    times.add(intersect_ranges(find_unsaved_times(replaced->second, *cut, timeline.get_shift(cut->epoch)),
+                               since_takeover.value_or(SequenceRange{})));
+  }
+  return times;
 }
 
 MergeInput describe_input(const MergedEpoch& epoch, const EpochTimeline& timeline, EpochId id, SequenceRange range,
@@ -108,6 +145,7 @@ ReplayPlan plan_merge(const std::string& feed, const MergedEpochs& epochs, const
     const StreamKey stream{feed, id};
     plan.parts.push_back({stream, packets.at(id)});
     plan.inputs.push_back(describe_input(epochs.at(stream), timeline, id, packets.at(id).get_bounds(), indexes));
+    if (!plan.inputs.back().has_never_aired) plan.parts.back().aired_shift = timeline.get_shift(id);
   }
   return plan;
 }
@@ -122,10 +160,8 @@ ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const
   for (const auto& [id, range] : extend_over_deletions(listing, epochs, timeline))
     packets[id] = select_owed_packets(epochs.at({selection.feed, id}), timeline, id, range);
   ReplayPlan plan = plan_merge(selection.feed, epochs, timeline, packets);
-  std::map<EpochId, SequenceRange> spool_times;
-  for (const RecordedEpoch& recorded : listing.epochs)
-    spool_times[recorded.epoch] = find_replaced_spool_times(selection, epochs, timeline, recorded);
-  for (ReplayPart& part : plan.parts) part.replaced_spool_times = spool_times[part.stream.epoch];
+  plan.replaced_spool_times = find_replaced_spool_times(epochs, timeline)
+                                  .get_intersection({find_selected_times(selection, listing, epochs, timeline)});
   return plan;
 }
 

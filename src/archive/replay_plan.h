@@ -10,14 +10,16 @@ namespace feedrelay {
 struct ReplayPart {
   StreamKey stream;
   RangeSet packets;  // Each is returned, left out by the merger, or reported as a gap.
-  // The selected times, as in AirTime, at which the epoch that this one has replaced may have unsaved packets.
-  SequenceRange replaced_spool_times{};
+  // From its timestamps to the common time axis. Not set if the epoch never aired.
+  std::optional<Duration> aired_shift{};
 };
 
 // Both have one element per epoch, in the order in which the epochs started.
 struct ReplayPlan {
   std::vector<ReplayPart> parts;
   std::vector<MergeInput> inputs;
+  // The selected times, as in AirTime and on the common axis, at which a replaced epoch may have unsaved packets.
+  RangeSet replaced_spool_times{};
 };
 
 // Reads `packets` of each epoch. `timeline` is that of `epochs` and `feed`.

@@ -17,6 +17,8 @@ constexpr Duration kMaxAlignedJitter = 50ms;
 constexpr Duration kNearRadius = 250ms;
 // An epoch that begins after another one's end repeats payloads of it that are at most this old.
 constexpr Duration kMaxHandoverLag = 2s;
+// A shorter time between two epochs may be the spacing of packets at a clock step.
+constexpr Duration kMinDowntime = 250ms;
 // Two inputs that differ for no more packets have each lost some of the same stream.
 constexpr size_t kMaxDivergence = 16;
 // A comparison of two windows is repeated when they have advanced by this fraction.
@@ -39,6 +41,20 @@ bool is_handover(const std::vector<MergeInput>& inputs, size_t earlier_index, si
   while (index > earlier_index && inputs[index].predecessor_index.value_or(index) < index)
     index = *inputs[index].predecessor_index;
   return index != earlier_index;
+}
+
+bool contains_payload(const MergeWindow& window, const MergeWindow& source, size_t source_position) {
+  for (size_t position = 0; position < window.get_size(); ++position) {
+    if (window.has_same_payload(position, source, source_position)) return true;
+  }
+  return false;
+}
+
+// The time without an epoch on air that `input` has recorded before `later` started. Zero if none had aired earlier.
+Duration measure_downtime(const MergeInput& input, const MergeInput& later) {
+  const WallTime start_time = later.start_time - input.shift;
+  const RangeSet aired = input.rival_air_time.get_intersection({{0, AirTime::to_position(start_time)}});
+  return aired.is_empty() ? Duration{} : start_time - AirTime::to_time(aired.get_bounds().end);
 }
 
 }  // namespace
@@ -165,9 +181,26 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
   relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
   const std::optional<Duration> offset = search_offset(lane, other, relation, has_equal_heads);
   relation.is_same_stream = offset.has_value();
-  if (!offset) return;
+  if (!offset) return order_late_copy(lane, other, relation);
   relation.offset = *offset;
   lane.has_shared_stream = other.has_shared_stream = true;
+}
+
+// A standby's recording of a downtime may end before its later input reaches the first payload of `other`. The lack of
+// common payloads then does not prove another stream, so all of `lane` precedes `other`.
+void StreamMerger::order_late_copy(Lane& lane, const Lane& other, Relation& relation) {
+  if (!lane.input->has_never_aired || !lane.has_ended || other.previous_timestamp || other.input->is_start_trimmed)
+    return;
+  const size_t last_position = lane.window.get_size() - 1;
+  const Duration overlap =
+      lane.window.get_record(last_position).timestamp - convert_time(other.get_head().timestamp, other, lane);
+  if (overlap < 0s || overlap > kMaxInputLag) return;
+  if (!lane.has_shared_stream && measure_downtime(*lane.input, *other.input) < kMinDowntime) return;
+  // Copies of recurring payloads give no offset.
+  if (contains_payload(lane.window, other.window, 0) && contains_payload(other.window, lane.window, last_position))
+    return;
+  relation.offset += overlap + 1ns;
+  lane.late_copy_start = other.input->start_time - lane.input->shift;
 }
 
 // The input that waited for a paused host has one timestamp. So the offset can jump, and then differs for each packet.
@@ -229,7 +262,8 @@ bool StreamMerger::is_displaced(const Lane& lane) {
   if (lane.input->rival_air_time.is_empty() || lane.has_head_aired()) return false;
   const WallTime timestamp = lane.get_head().timestamp;
   const bool is_rival_on_air = lane.input->rival_air_time.contains(AirTime::to_position(timestamp));
-  if (is_rival_on_air && lane.input->has_never_aired && !lane.has_shared_stream) return true;
+  if (is_rival_on_air && lane.input->has_never_aired && !lane.has_shared_stream && timestamp < lane.late_copy_start)
+    return true;
   // Then it fills a hole of its own stream, and only a third epoch can displace it.
   const bool rejoins = is_rejoining(lane);
   const std::optional<RivalPacket>& previous = lane.previous_rival;

@@ -87,7 +87,8 @@ class StreamMerger {
     bool has_shared_stream = false;
     std::optional<WallTime> previous_timestamp;  // Of the last packet that it has returned or left out.
     std::optional<RivalPacket> previous_rival;
-    size_t unshared_count = 0;  // Its packets since the last one that another lane had too.
+    WallTime late_copy_start = WallTime::max();  // From then on, another epoch's air time proves no refusal.
+    size_t unshared_count = 0;                   // Its packets since the last one that another lane had too.
 
     const PacketRecord& get_head() const { return window.get_record(0); }
     bool has_head_aired() const { return input->air_time.contains(AirTime::to_position(get_head().timestamp)); }
@@ -114,6 +115,7 @@ class StreamMerger {
   MergeWindow::Search make_search(const Lane& lane, const Lane& other, Duration radius);
   bool has_same_head(const Lane& lane, const Lane& other, Duration max_distance);
   void compare_streams(Lane& lane, Lane& other, Relation& relation);
+  void order_late_copy(Lane& lane, const Lane& other, Relation& relation);
   // Relation::offset at the first payload that the two windows share. `has_equal_heads`: they were aligned until now.
   std::optional<Duration> search_offset(const Lane& lane, const Lane& other, const Relation& relation,
                                         bool has_equal_heads);

@@ -118,6 +118,89 @@ TEST_F(ReplayCompleteness, APauseOfTheSuccessorMayStillBeInTheReplacedSpool) {
   expect_replay({kFeed, times_[100], times_[500]}, true, "100-499");
 }
 
+TEST_F(ReplayCompleteness, TheDowntimeAndLaterPausesOfARestartedSuccessorMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  set_connected(main_, false);
+  publish({&main_, &standby_}, 200);
+  standby_.kill();
+  publish(100);
+  standby_.start();
+  publish({&main_, &standby_}, 200);
+  publish(100);
+  publish({&main_, &standby_}, 200);
+  expect_replay({kFeed, times_[300], times_[600]}, false, "300-399 500-599");
+  expect_replay({kFeed, times_[300], times_[480]}, false, "300-399");
+  expect_replay({kFeed, times_[420], times_[600]}, false, "500-599");
+  expect_replay({kFeed, times_[600], times_[900]}, false, "600-699 800-899");
+  expect_replay({kFeed}, false, "0-399 500-699 800-999");
+  expect_replay({kFeed, times_[100], times_[400]}, true, "100-399");
+  expect_replay({kFeed, times_[500], times_[700]}, true, "500-699");
+  expect_replay({kFeed, times_[800]}, true, "800-999");
+  main_.has_bulk_path = true;
+  main_.stop();
+  expect_replay({kFeed}, true, "0-999");
+}
+
+TEST_F(ReplayCompleteness, AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALaterEvent) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  main_.kill();
+  publish({&standby_}, 200);
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-399");
+  for (const size_t index : {0U, 1U}) cluster_.kill_archive(index);
+  cluster_.run_for(62min);
+  for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  standby_.start();
+  cluster_.run_for(2s);
+  publish({&standby_}, 200);
+  standby_.stop();
+  expect_replay({kFeed, times_[400] - 1min, times_.back() + 1min}, true, "400-599");
+}
+
+class LateCopyCompleteness : public ReplayCompleteness, public testing::WithParamInterface<uint64_t> {
+ protected:
+  // `main_` is down from payload 200 to 399. `standby_` records those below `recording_end`, each 400 ms later.
+  void record_downtime(uint64_t recording_end, uint64_t loop_length = 1000) {
+    constexpr uint64_t kLagCount = 40;
+    standby_.start();
+    standby_.is_accepted = standby_.has_live_path = false;
+    for (uint64_t index = 0; index < 600; ++index) {
+      if (index == 200) main_.kill();
+      if (index == 400) main_.start();
+      if (main_.is_running()) main_.publish({0, index % loop_length});
+      if (index >= 100 && index - kLagCount < recording_end) standby_.publish({0, (index - kLagCount) % loop_length});
+      publish({}, 1);
+    }
+    main_.stop();
+    standby_.stop();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RecordingEnd, LateCopyCompleteness, testing::Values(390, 400, 401, 402, 430));
+
+TEST_P(LateCopyCompleteness, AStandbysRecordingOfADowntimeIsReplayedToItsEnd) {
+  record_downtime(GetParam());
+  const std::string gap = GetParam() < 400 ? fmt::format("{} 400-", GetParam() - 1) : "";
+  expect_replay({kFeed}, true, "0-" + gap + "599");
+  expect_replay({kFeed, times_[300]}, true, "260-" + gap + "599");
+  expect_replay({kFeed, times_[450]}, true, "450-599");
+}
+
+TEST_F(LateCopyCompleteness, OverlappingRecordingsOfALoopRepeatNoPacket) {
+  record_downtime(430, 150);
+  expect_replay({kFeed}, true, "0-149 0-149 0-149 0-149");
+}
+
+// An open bug.
+TEST_F(LateCopyCompleteness, DisjointRecordingsOfALoopAreReplayedWhole) {
+  record_downtime(390, 150);
+  const size_t packet_count = replay_payloads(cluster_).payloads.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 590U), "packet_count");
+}
+
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
   publish(200);
   cluster_.run_for(3s);

@@ -1,0 +1,15 @@
+# Replay was complete without the downtime of a restarted successor
+
+**Found by** the independent network test (model-run).
+
+**Symptom.** The active publisher was cut off. Its standby took over, and then restarted. A replay across that restart, or across a later dropout, exited with 0 and lacked 94 to 322 packets that were still in the first spool.
+
+**Cause.** The [check for pauses](bug-replay-complete-in-pause-of-successor.md) covered only the epoch that made the cut, up to its last packet.
+
+**Fix.** The check covers the selection. Replay takes the times at which any replaced epoch may have unsaved packets, and subtracts those at which an aired epoch has packets. A remainder of over 0.5 s is a doubt.
+
+**Tests.** `ReplayCompleteness.TheDowntimeAndLaterPausesOfARestartedSuccessorMayStillBeInTheReplacedSpool` and `AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALaterEvent`.
+
+**Cost.** While the replaced host is down, a replay that includes a later restart, or whose `--to` is over 0.5 s after the last packet, is `incomplete`.
+
+**Limit.** Archives cannot tell a destroyed host from one that is cut off and recording. The doubt ends after an hour without any epoch, so that it does not extend to all later events.
