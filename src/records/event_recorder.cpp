@@ -104,6 +104,7 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
   find_node_conditions(time, config, conditions);
   record_edge_interruptions(time, config);
   paths_.review(time.now, config, region_, links);
+  feeds_.mark_configured_feeds(config);
   if (!is_leader) return;
   for (const auto& [path, start] : paths_.list_failed_paths(time.now))
     conditions[{EventKind::kPathDown, path}] = time.to_wall_time(start);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTimeTolerance = 1s;
 // The declaration that ended an older run may have left the ledger.
 constexpr Duration kMaxActivityAge = PublisherActivity::kMaxAge - 1h;
+// Covers the repeated loss of one part of an ingest's list.
+constexpr Duration kFeedNameTimeout = 10 * kHeartbeatInterval;
 
 // The same at every gateway, so that a declaration is recorded once.
 SeriesKey get_declaration_series(const std::string& feed, const PublisherActivity& activity) {
@@ -36,6 +38,17 @@ void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   for (FeedInput input : message.inputs) {
     input.activity.convert_times(message.send_time, now);
     ingest.inputs[{input.feed_hash, input.activity.run_id}] = {input, now};
+  }
+  if (!message.feed_names) return;
+  for (const std::string& name : *message.feed_names)
+    ingest.feeds.try_emplace(name, AnnouncedFeed{now}).first->second.heard_time = now;
+  std::erase_if(ingest.feeds, [&](const auto& entry) { return now - entry.second.heard_time > kFeedNameTimeout; });
+}
+
+void FeedRecorder::mark_configured_feeds(const NetworkConfig& config) {
+  for (auto& [ingest_name, ingest] : ingests_) {
+    for (auto& [name, announced] : ingest.feeds)
+      announced.was_configured = announced.was_configured || config.find_feed(name) != nullptr;
   }
 }
 
@@ -135,6 +148,20 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
   return state;
 }
 
+std::map<std::string, FeedRecorder::RecordedFeed> FeedRecorder::collect_feeds(const NetworkConfig& config,
+                                                                              const ConfigTimes& config_times) {
+  std::map<std::string, RecordedFeed> feeds;
+  for (const FeedConfig& feed : config.feeds) feeds[feed.name] = {feed, config_times.get_feed_time(feed)};
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kIngest || node.region != region_) continue;
+    for (const auto& [name, announced] : ingests_[node.name].feeds) {
+      if (!announced.was_configured)
+        feeds.try_emplace(name, RecordedFeed{{name, node.venue}, announced.first_heard_time});
+    }
+  }
+  return feeds;
+}
+
 std::map<uint32_t, std::vector<FeedInput>> FeedRecorder::collect_archive_inputs(Instant now,
                                                                                 const NetworkConfig& config) const {
   std::map<uint32_t, std::vector<FeedInput>> inputs;
@@ -179,7 +206,8 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
 
   std::map<uint32_t, std::vector<FeedInput>> archive_inputs = collect_archive_inputs(time.now, config);
   std::map<std::string, Condition> conditions;
-  for (const FeedConfig& feed : config.feeds) {
+  for (const auto& [name, recorded] : collect_feeds(config, config_times)) {
+    const FeedConfig& feed = recorded.config;
     const auto venue = venue_times.find(feed.venue);
     if (venue == venue_times.end()) continue;
     if (time.now - venue->second > venue_timeout) unreachable_times_[feed.venue] = time.now;
@@ -195,7 +223,7 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     record_unheard_start(time, feed, feed_inputs, config.delay);
     const PublisherState state = record_inputs(time, feed.name, feed_inputs);
     const History& history = histories_[feed.name];
-    const Instant feed_time = std::max(listen_time, config_times.get_feed_time(feed));
+    const Instant feed_time = std::max(listen_time, recorded.config_time);
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
       const WallTime known_end = history.get_break_end();
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};

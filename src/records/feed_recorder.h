@@ -25,6 +25,8 @@ class FeedRecorder {
       : ledger_(ledger), writer_(writer), region_(std::move(region)) {}
 
   void receive_inputs(Instant now, const FeedInputs& message);
+  // Every gateway calls it several times a second, so that it records no removed feed if it becomes the leader.
+  void mark_configured_feeds(const NetworkConfig& config);
   // The leader calls it several times a second. Returns the conditions of its region's feeds. This gateway has been
   // listening since `listen_time`. A venue is unreachable after `venue_timeout`.
   std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config,
@@ -35,9 +37,19 @@ class FeedRecorder {
     FeedInput input;
     Instant heard_time;
   };
+  struct AnnouncedFeed {
+    Instant first_heard_time;
+    Instant heard_time;
+    bool was_configured = false;  // At this gateway. If it lacks the feed now, the ingest's configuration is the older.
+  };
+  struct RecordedFeed {
+    FeedConfig config;
+    Instant config_time;
+  };
   struct Ingest {
     Instant heard_time = kLongAgo;
     std::map<std::pair<uint32_t, uint64_t>, HeardInput> inputs;  // By feed hash and run.
+    std::map<std::string, AnnouncedFeed> feeds;
   };
   struct History {
     // The latest ends of the feed's records, or zero.
@@ -55,6 +67,8 @@ class FeedRecorder {
     WallTime get_break_end() const;
   };
 
+  // The feeds of `config`, and those that a reload has added only at the ingests. By name.
+  std::map<std::string, RecordedFeed> collect_feeds(const NetworkConfig& config, const ConfigTimes& config_times);
   // By feed hash.
   std::map<uint32_t, std::vector<FeedInput>> collect_archive_inputs(Instant now, const NetworkConfig& config) const;
   void note_record(const Record& record);

@@ -185,6 +185,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
              time.now - heartbeat_time_ >= kHeartbeatInterval) {
     heartbeat_time_ = time.now;
     send_to_gateways(encode_heartbeat(time.now));
+    if (self_.role == Role::kIngest) send_feed_names(time.now);
   }
   if (self_.role == Role::kIngest || !publishers.empty()) send_inputs(time.now, publishers);
   request_changes(time);
@@ -251,6 +252,20 @@ void RecordKeeper::send_inputs(Instant now, const std::vector<PublisherStatus>& 
       message.inputs.clear();
     }
     message.inputs.push_back({hash_feed_name(publisher.feed), publisher.state, publisher.activity});
+  }
+  send_to_gateways(encode_message(message));
+}
+
+void RecordKeeper::send_feed_names(Instant now) {
+  FeedInputs message{self_.name, now};
+  std::vector<std::string>& names = message.feed_names.emplace();
+  for (const FeedConfig& feed : config_->feeds) {
+    if (feed.venue != self_.venue) continue;
+    if (names.size() == FeedInputs::kMaxNameCount) {
+      send_to_gateways(encode_message(message));
+      names.clear();
+    }
+    names.push_back(feed.name);
   }
   send_to_gateways(encode_message(message));
 }

@@ -53,6 +53,7 @@ class RecordKeeper {
   bool is_hidden_from(const std::string& gateway) const;
   void send_to_gateways(const Buffer& message);
   void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
+  void send_feed_names(Instant now);
   std::vector<uint32_t> list_source_regions(Instant now) const;
   void receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs);
   void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);

@@ -51,13 +51,16 @@ struct FeedInput {
 struct FeedInputs {
   static constexpr uint8_t kType = kFirstRecordMessageType + 5;
   static constexpr size_t kMaxInputCount = 18;  // These fit a datagram. Further ones follow in other messages.
+  static constexpr size_t kMaxNameCount = 12;   // Likewise.
   std::string ingest;
   Instant send_time;
   std::vector<FeedInput> inputs;
+  // Instead of `inputs`: all or some of the feeds that the ingest's configuration has at its venue.
+  std::optional<std::vector<std::string>> feed_names{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest, send_time, inputs);
+    visit(ingest, send_time, inputs, feed_names);
   }
 };
 

@@ -48,6 +48,12 @@ class GapAttributionTest : public DeliveryRecordsTest {
     config_ = std::make_shared<const NetworkConfig>(config);
     for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
   }
+  void add_feed_except_at_leader() {
+    const std::shared_ptr<const NetworkConfig> old_config = config_;
+    reload_config([](NetworkConfig& config) { config.feeds.push_back({"new-feed", "stadium"}); });
+    keepers_.at("a-gateway-0").set_config(old_config);
+    run_for(20s);
+  }
   void set_delay(Duration delay) {
     reload_config([&](NetworkConfig& config) { config.delay = delay; });
     run_for(5s);
@@ -266,16 +272,48 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlac
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(venue_seconds, 2), "venue_seconds");
 }
 
-// Open bug: only the leader records a feed's events, and only for the feeds of its own configuration.
 TEST_F(GapAttributionTest, AFeedThatTheLeaderLacksIsOffAirBeforeItsFirstPacket) {
-  NetworkConfig config = *config_;
-  config.feeds.push_back({"new-feed", "stadium"});
-  for (auto& [name, keeper] : keepers_) {
-    if (name != "a-gateway-0") keeper.set_config(std::make_shared<const NetworkConfig>(config));
-  }
-  run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), ElementsAre("new-feed")),
-                          "new-feed");
+  add_feed_except_at_leader();
+  EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), ElementsAre("new-feed"));
+}
+
+TEST_F(GapAttributionTest, TheFailuresOfAFeedThatTheLeaderLacksAreRecorded) {
+  add_feed_except_at_leader();
+  publishers_.push_back({"new-feed", PublisherState::kSending});
+  run_for(5s);
+  EXPECT_THAT(create_view().feed_events, IsEmpty());
+  publishers_.pop_back();
+  run_for(5s);
+  EXPECT_EQ(create_view().feed_events["new-feed"], EventKind::kPublisherLost);
+  keepers_.erase("a-ingest");
+  run_for(30s);
+  EXPECT_EQ(create_view().feed_events["new-feed"], EventKind::kVenueUnreachable);
+}
+
+// Open bug: a gateway's view cannot tell the records of an added feed from those of a removed one.
+TEST_F(GapAttributionTest, AGatewayShowsAFeedThatItsConfigurationLacks) {
+  const std::shared_ptr<const NetworkConfig> old_config = config_;
+  add_feed_except_at_leader();
+  config_ = old_config;
+  viewer_ = "a-gateway-0";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(create_view().feed_events.contains("new-feed")), "new-feed");
+}
+
+TEST_F(GapAttributionTest, AnIngestThatHasNotReloadedDoesNotRestoreRemovedFeeds) {
+  const std::shared_ptr<const NetworkConfig> old_config = config_;
+  reload_config([](NetworkConfig& config) {
+    for (int index = 0; index < 50; ++index)
+      config.feeds.push_back({fmt::format("{:0{}}", index, kMaxNameBytes), "stadium"});
+  });
+  run_for(5s);
+  EXPECT_EQ(keepers_.at(viewer_).find_off_air_feeds(now_).size(), 50);
+  keepers_.at("a-gateway-0").set_config(old_config);
+  keepers_.at("a-gateway-1").set_config(old_config);
+  run_for(1s);
+  EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), IsEmpty());
+  keepers_.erase("a-gateway-0");
+  run_for(10s);
+  EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), IsEmpty());
 }
 
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
