@@ -180,6 +180,24 @@ WallTime Attribution::find_last_packet_time(const Event& off_air) const {
   return run != runs.end() ? std::min(run->end, off_air.start) : off_air.start;
 }
 
+// True if the same publisher resumed after `silence`, which needs no recovery time, and `record` still went on.
+bool Attribution::has_outlasted_silence(const Record& record, const Event& silence) const {
+  const WallTime resumed_time = silence.end + kSlotTolerance + kSpanClosingTime;
+  const Duration max_delay = events_.find_delay_range(silence.end, get_delay(silence.end)).second;
+  if (record.get_end() <= resumed_time + max_delay) return false;
+  // Release 0.2.0 did not record the start of a publisher.
+  const std::span<const Event> runs = events_.find_events(EventKind::kOnAir, record.subject);
+  if (runs.empty() || runs.front().start > silence.start) return false;
+  const auto has_adjacent_event = [&](EventKind kind) {
+    const std::span<const Event> events = events_.find_events(kind, record.subject);
+    const auto event = std::ranges::lower_bound(events, silence.start - kDetectionTime, {}, &Event::start);
+    return event != events.end() && event->start <= resumed_time;
+  };
+  return std::ranges::none_of(
+      std::array{EventKind::kOnAir, EventKind::kOffAir, EventKind::kPublisherLost, EventKind::kVenueUnreachable},
+      has_adjacent_event);
+}
+
 // A venue's failure explains no gap that began after the slots of its end, and a silent encoder has no missed packets.
 // It overrides another fault only for the packets that cannot have left the venue before their slots.
 void Attribution::add_venue_windows(const Record& record, Outcome reported, WallTime start, bool has_missed_packets,
@@ -196,7 +214,8 @@ void Attribution::add_venue_windows(const Record& record, Outcome reported, Wall
       if (reported <= Outcome::kNetwork && !(is_silence && has_missed_packets)) {
         const Window wide_window{event.start - kDetectionTime, last_slot + kRecoveryTime, {Outcome::kVenue, &event}};
         exact_windows.push_back({first_slot, last_slot, {Outcome::kVenue, &event}});
-        const bool is_in_blackout = is_silence && reported == Outcome::kNetwork && start < first_slot - kDetectionTime;
+        const bool is_in_blackout = is_silence && reported == Outcome::kNetwork &&
+                                    (start < first_slot - kDetectionTime || has_outlasted_silence(record, event));
         windows.push_back(is_in_blackout ? exact_windows.back() : wide_window);
         if (event.region != record.region) route_regions.insert({event.region, record.region});
       } else if (first_slot < event.end) {

@@ -85,6 +85,7 @@ class Attribution {
   void add_off_air_windows(const Record& record, Outcome reported, WallTime start, WallTime end,
                            std::vector<Window>& windows) const;
   WallTime find_last_packet_time(const Event& off_air) const;
+  bool has_outlasted_silence(const Record& record, const Event& silence) const;
   void add_venue_windows(const Record& record, Outcome reported, WallTime start, bool has_missed_packets,
                          std::vector<Window>& windows) const;
   void add_on_air_windows(const Record& record, std::vector<Window>& windows) const;

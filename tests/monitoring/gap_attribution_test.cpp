@@ -260,7 +260,6 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTh
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
-// Open bug: the span counts no missed packet, and begins as if the silence had caused it.
 TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlackout) {
   run_for(2s);
   publishers_[0].state = PublisherState::kEncoderSilent;
@@ -268,8 +267,28 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlac
   publishers_[0].state = PublisherState::kSending;
   run_for(20s);
   add_span(kNetwork, 12500ms, 27s);
+  EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
+}
+
+// Open bug: the span counts no missed packet, and lies within the tolerances of the silence's slots.
+TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatEndsWithThem) {
+  run_for(2s);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 12500ms, 17s);
   const double venue_seconds = create_totals(*config_)["gap_seconds_by_cause"]["venue"];
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(venue_seconds, 2), "venue_seconds");
+}
+
+TEST_F(GapAttributionTest, TheRecoveryAfterAPublisherRestartWithinASilenceIsTheVenues) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(20s);
+  add_span(kNetwork, 12s, 18s);
+  EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 6, 0.1);
 }
 
 TEST_F(GapAttributionTest, AFeedThatTheLeaderLacksIsOffAirBeforeItsFirstPacket) {
