@@ -1,6 +1,7 @@
 #include "records/file_copier.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -113,6 +114,19 @@ TEST_F(FileCopierTest, AnArchiveGetsTheDaysOfItsOutageAndNotThoseThatWereDeleted
   for (const int age : {9, 5, 4}) append_records("b", -age, static_cast<uint64_t>(age), 1);
   append_records("a", -5, 100, 1);
   for (const char* name : {"a", "b"}) start_archive(name);
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+// Open bug: a day that release 0.2.0 missed looks like one that an operator has deleted.
+TEST_F(FileCopierTest, AnUpgradedArchiveGetsTheDaysOfAnEarlierOutage) {
+  for (const int age : {9, 6, 3}) append_records("b", -age, static_cast<uint64_t>(age), 1);
+  for (const int age : {9, 3}) append_records("a", -age, static_cast<uint64_t>(age), 1);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stored_versions("a"), 3), "count_stored_versions");
+  std::ofstream(directory_ / "a" / "pending-copies") << "0 b\n0 c\n";
+  start_archive("a");
   run_for(10s);
   EXPECT_EQ(count_stored_versions("a"), 3);
 }
