@@ -24,6 +24,9 @@
 packet and end into its offers. Archives of any region pass them to the gateways, which record them like those of a lost publisher,
 unless an ingest has had a publisher on air since.
 
+**Regression.** The independent check of the fixes (model-run) stopped the main publisher during an ingest outage. Its end reached the gateways, and 24 s of a match that its standby
+still received counted as off air. A publisher that has had a standby now omits its end from its offers, so that outage lasts until an ingest hears a publisher.
+
 **Limit.** A publisher that reaches no node at all cannot be told from one that is switched off. Only its own health shows that.
 
 **Tests.** `MatchStartTest`, `tests/e2e/test_match_start.py`, and a case in `alerts_test.yml`.

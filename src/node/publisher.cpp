@@ -247,6 +247,8 @@ class Publisher::State final : public FeedProvider {
     // Without an acceptance there is no term, whose ID would name the run.
     const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(environment_.seed);
     input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, activity.end_time};
+    // Its standby may continue the feed, which only an ingest can tell.
+    if (is_paired_) input->end_time.reset();
   }
 
   void start_term(Instant now, uint64_t number) {
