@@ -10,3 +10,11 @@
 
 **Cost.** A file that is unreadable for good holds up the copies of later ones until an operator removes it. Damage is found only by a read, and that archive's answers
 are incomplete until every peer has answered. Records that no peer has are then given up, and only the log says so.
+
+The independent check of the fixes (model-run) found three more cases.
+
+| Case | State | Test |
+|---|---|---|
+| A backup whose newest file ends with zeros, as after a power loss, failed every report | Fixed: they count as a torn write | `test_only_the_newest_file_of_a_backup_may_end_with_zeros` |
+| While a peer cannot read a recent file, a restarted archive fails its reports of that day | Open, and caused by the second fix. Skipping the file would bring back the silent loss. Replace the file with a copy from `dd conv=noerror,sync` | `ARestartedArchiveWithAllRecords*`, expected to fail |
+| A new disk copies a damaged file that no other archive has, and calls its totals complete | Open, not attempted. The file format cannot state that records are lost | `ANewDiskIsIncompleteIfTheOnlyCopy*`, expected to fail |

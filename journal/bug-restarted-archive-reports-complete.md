@@ -16,8 +16,13 @@ gateway, so either guess is wrong in one case. Serving a backup wrote `pending-c
 explicitly later. So does an archive that lacks most regions. Serving a backup writes nothing, and an archive that loses its gateways stores that. A hole in a region's activity that began over 23 hours ago
 starts a copy of the files. Queries also wait for the first scan of the files; before it, every archive counted as complete.
 
-**Tests.** `CoverageTrackerTest`, `FileCopierTest.ABackupOfTheSameDay*`, `AnArchiveIsNoBackupAfter*`,
-`test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_until_then`. The last replaces an expected failure that demanded a failure for a period without
-an end. `test_the_report_has_every_byte_after_all_nodes_have_restarted` demands success of an archive with the same inputs.
+**Tests.** `CoverageTrackerTest`, `FileCopierTest.ABackupOfTheSameDay*`, `TheIsolationOfAnArchive*`,
+`test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_until_then`.
+
+**Regressions.** The independent check of the fixes (model-run) found two backups that failed a `--to` for which they had all records. One had stopped over 6 s after its gateways; it now fails
+only later periods, and those without an end. The other had outlasted one region; it now warns, like a running archive. `tests/e2e/test_record_files.py` has both.
+
+**Open.** An archive that stops together with its gateway, and restarts without it, only warns for a period without an end. `test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report` is expected to fail.
+`test_the_report_has_every_byte_after_all_nodes_have_restarted` demands success of an archive with the same inputs, so a fix needs the operator to say that the archive serves a backup.
 
 **Cost.** A start reads the newest file once more, and one more for each day on which a region has been unreachable.

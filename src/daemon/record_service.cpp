@@ -121,14 +121,14 @@ RecordCoverage RecordService::find_coverage(const RecordQuery& query) {
   const WallTime covered_time = covered_times_.empty() ? synchronized_time_ : covered_times_.front();
   if (is_serving_backup_ || read_wall_clock() - covered_time > kMaxActivityAge) coverage.received_time = covered_time;
   if (is_isolated()) coverage.received_time = std::min(covered_time, synchronized_time_ - kMaxCheckpointInterval);
+  // One silent region may be down. If most are silent, this one is cut off, and they go on recording.
+  const WallTime median_time = covered_times_.empty() ? covered_time : covered_times_[covered_times_.size() / 2];
   // A period without an end ends where the backup does. The times of a query are rounded up to seconds.
-  const WallTime required_time = (query.to < kOngoing ? query.to : query.from) - 1s;
-  if (is_serving_backup_ ? required_time > covered_time
+  const WallTime required_time = (query.to < kOngoing || has_stopped_isolated_ ? query.to : query.from) - 1s;
+  if (is_serving_backup_ ? required_time > median_time
                          : is_isolated() && query.to + kMaxCheckpointInterval >= synchronized_time_) {
     coverage.pending_source = "a gateway";
   }
-  // One silent region may be down. If most are silent, this one is cut off, and they go on recording.
-  const WallTime median_time = covered_times_.empty() ? kOngoing : covered_times_[covered_times_.size() / 2];
   if (!is_serving_backup_ && !covered_times_.empty() && query.to - 1s > median_time &&
       std::min(covered_times_.back(), read_wall_clock()) - median_time > kMaxActivityAge) {
     coverage.pending_source = "the other regions";
@@ -178,6 +178,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
     const bool is_serving_backup = copier.is_serving_backup();
     lock.lock();
     is_serving_backup_ = is_serving_backup;
+    has_stopped_isolated_ = is_serving_backup && copier.is_isolated();
     first_pending_name_ = copier.find_first_pending_name();
     pending_source_ = source;
     covered_times_ = coverage_tracker_.list_covered_times(*config);
@@ -237,10 +238,20 @@ void RecordService::write_status(StatusReport& report) {
   if (!pending_source_.empty()) report.add_problem(describe_pending_copy(pending_source_));
 }
 
+RecordReader RecordService::create_reader(const RecordQuery& query) {
+  if (!files_) return {{}, query};
+  RecordReader reader = files_->create_reader(query);
+  const std::vector<std::string> names = files_->list_file_names().value_or(std::vector<std::string>{});
+  const std::lock_guard lock(mutex_);
+  // No peer repairs a backup, and its coverage ends with the last records that it can read.
+  if (is_serving_backup_ && !names.empty()) reader.allow_trailing_zeros(names.back());
+  return reader;
+}
+
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
   Ledger merged;
   if (files_) {
-    RecordReader reader = files_->create_reader(query);
+    RecordReader reader = create_reader(query);
     if (!merge_records(reader, merged, RecordKeeper::kMaxRecordCount)) {
       return make_error("the period has more than {} records; select a shorter one, or use feedrelay report",
                         RecordKeeper::kMaxRecordCount);
@@ -261,7 +272,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 // The files, then the ledger, and last the text of a read error or the trailer of the coverage.
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const RecordCoverage coverage = find_coverage(query);
-  const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
+  const auto reader = std::make_shared<RecordReader>(create_reader(query));
   const std::string trailer = format_coverage_trailer(coverage);
   return [this, query, reader, trailer, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {

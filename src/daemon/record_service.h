@@ -47,6 +47,7 @@ class RecordService {
   void load_records();
   void record_read_error(const RecordReader& reader);
   void run_writer(const std::stop_token& stop);
+  RecordReader create_reader(const RecordQuery& query);
   void write_changes(const NetworkConfig& config, FileCopier& copier);
 
   std::string node_name_;
@@ -56,11 +57,12 @@ class RecordService {
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
-  bool is_coverage_known_ = false;  // The writer's thread has set the next four members.
+  bool is_coverage_known_ = false;  // The writer's thread has set the next five members.
   std::vector<WallTime> covered_times_;
   std::string pending_source_;
   std::string first_pending_name_;  // Of the files that are still to be copied.
   bool is_serving_backup_ = false;
+  bool has_stopped_isolated_ = false;  // The backup ends with the loss of its gateways.
   WallTime resume_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.
   WallTime synchronized_time_ = resume_time_;  // When the ledger last had all records of a gateway.
   std::optional<WallTime> outage_start_;       // For the writer's thread.

@@ -36,7 +36,9 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
       send_(std::move(send)) {
   load_progress();
   std::error_code error;
-  was_complete_at_start_ = !fs::exists(files_.get_directory() / kProgressFileName, error);
+  const fs::path progress_path = files_.get_directory() / kProgressFileName;
+  is_isolated_ = fs::file_size(progress_path, error) == 0;
+  was_complete_at_start_ = is_isolated_ || !fs::exists(progress_path, error);
   had_current_file_ = fs::exists(files_.get_directory() / first_current_name_, error);
   add_sources(config, now);
 }

@@ -36,9 +36,10 @@ class FileCopier {
   std::string find_first_pending_name() const;
   // Call it before records of a gateway are appended to the files.
   void note_gateway_contact();
-  // Whether the gateways have stopped answering. A restart does not turn such an archive into a backup.
+  // Whether the gateways have stopped answering. The value outlasts a restart.
   void set_isolated(bool is_isolated);
-  // True if this archive has files that were complete when it stopped, and no gateway has answered since its start.
+  bool is_isolated() const { return is_isolated_; }
+  // True if this archive has files, had no copy pending when it stopped, and has reached no gateway since its start.
   bool is_serving_backup() const;
 
  private:

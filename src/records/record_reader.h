@@ -24,6 +24,8 @@ class RecordReader {
   RecordReader(std::vector<std::filesystem::path> paths, RecordQuery query, std::optional<Error> error = {})
       : paths_(std::move(paths)), query_(std::move(query)), error_(std::move(error)) {}
 
+  // Zeros at the end of the file `name`, as a power loss leaves them, then count as a torn write.
+  void allow_trailing_zeros(std::string name) { zero_padded_name_ = std::move(name); }
   // Every stored version of the matching records in the next part, which may have none. Null after the last part.
   std::optional<std::vector<Record>> read_part();
   // The first failure to open or read a file, or damage. Records may then be missing.
@@ -34,6 +36,7 @@ class RecordReader {
 
  private:
   Buffer read_bytes(size_t size);
+  bool has_allowed_zeros(Bytes bytes, size_t frame_size) const;
   void check_damage(Bytes bytes, size_t damaged_size);
   void record_error(std::string_view operation);
 
@@ -46,6 +49,7 @@ class RecordReader {
   uint64_t offset_ = 0;
   std::optional<uint64_t> torn_frame_end_;  // The invalid bytes before `offset_` are a torn write if they end earlier.
   std::string damaged_file_name_;
+  std::string zero_padded_name_;
 };
 
 }  // namespace feedrelay

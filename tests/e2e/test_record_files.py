@@ -9,7 +9,8 @@ import time
 from datetime import datetime
 from pathlib import Path
 
-from local_network import run_feedrelay, wait_until
+import pytest
+from local_network import LocalNetwork, run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
 
@@ -108,6 +109,62 @@ def test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_unt
         for option in ["--from", "--to"]:
             run_feedrelay(*arguments, option, "now", expected_status=1)
         network.stop_process("archive-west")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the archive is exempt like one that serves a backup")
+def test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report(network: LocalNetwork) -> None:
+    network.start_nodes()
+    wait_for_file_copy(network, "archive-west")
+    network.stop_process("gateway-west", signal.SIGKILL)
+    network.stop_process("archive-west")
+    network.start_nodes("archive-west")
+    time.sleep(8)  # An archive that keeps running is incomplete after 6 s.
+    assert network.fetch_admin_page("archive-west", "/report") is None
+
+
+def wait_for_complete_time(network: LocalNetwork) -> str:
+    """Returns a `--to` value up to which archive-west has stored the records of all running regions."""
+    wait_for_file_copy(network, "archive-west")
+    end_time: str = read_report(network)["to"]
+    time.sleep(6)  # Exceeds a region's checkpoint interval plus the archive's write interval.
+    return end_time
+
+
+def test_an_archive_that_stopped_after_its_gateways_reports_the_time_before(network: LocalNetwork) -> None:
+    network.start_nodes()
+    end_time = wait_for_complete_time(network)
+    for name in network.get_nodes().keys() - {"archive-west"}:
+        network.stop_process(name, signal.SIGKILL)
+    marker_path = network.directory / "archive-west.data" / "delivery" / "pending-copies"
+    wait_until(marker_path.exists, "the archive has stored its isolation")
+    for _ in range(2):
+        network.stop_process("archive-west")
+        network.start_nodes("archive-west")
+        run_feedrelay("report", "--config", network.config_path, "--to", end_time)
+        read_report(network, expected_status=1)
+
+
+def test_a_backup_reports_the_time_after_one_region_has_stopped(network: LocalNetwork) -> None:
+    network.start_nodes()
+    wait_for_complete_time(network)
+    for name, node in network.get_nodes().items():
+        if node["region"] != "west":
+            network.stop_process(name, signal.SIGKILL)
+    time.sleep(2)  # The times of a query are rounded to seconds.
+    end_time = wait_for_complete_time(network)
+    for name in ["archive-west", "gateway-west"]:
+        network.stop_process(name, signal.SIGKILL)
+    network.start_nodes("archive-west")
+    assert "only until" in run_feedrelay("report", "--config", network.config_path, "--to", end_time).stdout
+
+
+def test_only_the_newest_file_of_a_backup_may_end_with_zeros(network: LocalNetwork) -> None:
+    _, directory = start_archive_with_sample(network)
+    newest_path = max(directory.glob("*.records"))
+    newest_path.write_bytes(newest_path.read_bytes() + bytes(200))
+    assert read_report(network)["gap_count"] > 0
+    shutil.copy(newest_path, directory / "2020-01-01.records")
+    read_report(network, expected_status=1)
 
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):

@@ -155,6 +155,27 @@ TEST_F(FileCopierTest, ACopyWaitsWhileItsSourceCannotReadAFile) {
   EXPECT_EQ(count_stored_versions("a"), 10);
 }
 
+// Open bug: the archive cannot tell whether the unreadable file has records of its downtime.
+TEST_F(FileCopierTest, ARestartedArchiveWithAllRecordsDoesNotWaitForAnUnreadableFile) {
+  for (const char* name : {"a", "b"}) append_records(name, 0, 0, 10);
+  const fs::path path = directory_ / "b" / format_record_file_name(kNoon);
+  fs::remove(path);
+  fs::create_symlink(path, path);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_pending_source(), ""), "find_pending_source");
+}
+
+// Open bug: a copy skips the damage in its source's file.
+TEST_F(FileCopierTest, ANewDiskIsIncompleteIfTheOnlyCopyOfAFileIsDamaged) {
+  for (uint64_t id = 0; id < 40; ++id) append_records("b", -3, id, 1);
+  std::fstream(directory_ / "b" / format_record_file_name(kNoon - 72h)).seekp(512) << std::string(512, '\0');
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  ASSERT_LT(count_stored_versions("a"), 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_pending_source(), ""), "find_pending_source");
+}
+
 TEST_F(FileCopierTest, ADamagedFileIsAnErrorUntilEveryArchiveHasSuppliedItsRecords) {
   const std::string file_name = "2027-01-12.records";
   for (const char* name : {"a", "c"}) {
@@ -252,7 +273,7 @@ TEST_F(FileCopierTest, ABackupOfTheSameDayIsServedAtEveryStart) {
   EXPECT_EQ(find_pending_source(), "");
 }
 
-TEST_F(FileCopierTest, AnArchiveIsNoBackupAfterItHasStoppedWhileIsolated) {
+TEST_F(FileCopierTest, TheIsolationOfAnArchiveOutlastsRestartsUntilAGatewayAnswers) {
   append_records("a", -1, 0, 1);
   for (const bool is_isolated : {false, true}) {
     for (const char* name : {"a", "b", "c"}) start_archive(name);
@@ -260,8 +281,15 @@ TEST_F(FileCopierTest, AnArchiveIsNoBackupAfterItHasStoppedWhileIsolated) {
     archives_.at("a")->copier.value().set_isolated(true);
     archives_.at("a")->copier.value().set_isolated(is_isolated);
     start_archive("a");
-    EXPECT_EQ(find_pending_source(), is_isolated ? "b" : "");
+    start_archive("a");
+    EXPECT_EQ(archives_.at("a")->copier.value().is_isolated(), is_isolated);
+    EXPECT_EQ(find_pending_source(), "");
   }
+  archives_.at("a")->copier.value().note_gateway_contact();
+  archives_.at("a")->copier.value().set_isolated(false);
+  EXPECT_EQ(find_pending_source(), "b");
+  run_for(10s);
+  EXPECT_FALSE(fs::exists(directory_ / "a" / "pending-copies"));
 }
 
 TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
