@@ -167,6 +167,21 @@ void EventRecorder::start_event(const ClockReading& time, const EventKey& key, W
   continue_event(time, writer_.create_event(key.first, key.second, start), has_ended);
 }
 
+// True if this gateway has listened throughout `silence`, and an earlier one resumed or restarted around it. An
+// interruption below kNodeTimeout causes no takeover.
+bool EventRecorder::has_leader_missed(const NetworkConfig& config, const EdgeSilences::Silence& silence) const {
+  if (silence.start < listen_time_) return false;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.name == name_) break;
+    if (node.role != Role::kGateway || node.region != region_ || !nodes_.contains(node.name)) continue;
+    const Instant resume_time = nodes_.at(node.name).run_start_time;
+    if (silence.start - kNodeTimeout < resume_time && resume_time < silence.end + kNodeTimeout) return true;
+    // That gateway has led throughout.
+    if (resume_time < silence.start && is_reachable(silence.start, node.name)) break;
+  }
+  return false;
+}
+
 // An edge's silence that was shorter than its timeout is an event only if a subscriber has lost its link then.
 void EventRecorder::record_edge_interruptions(const ClockReading& time, const NetworkConfig& config) {
   ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
@@ -179,7 +194,7 @@ void EventRecorder::record_edge_interruptions(const ClockReading& time, const Ne
   direct_silences_.expire(time.now);
   // A shorter interruption is repaired before the slots.
   for (const EdgeSilences::Silence& silence : edge_silences_.take_interruptions(config.delay / 3)) {
-    if (!is_leader_ || silence.start < leadership_time_) continue;
+    if ((!is_leader_ || silence.start < leadership_time_) && !has_leader_missed(config, silence)) continue;
     Record event = writer_.create_event(EventKind::kNodeUnreachable, silence.edge, time.to_wall_time(silence.start));
     writer_.extend_event(event, time.to_wall_time(silence.end), true);
   }

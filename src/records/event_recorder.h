@@ -62,6 +62,7 @@ class EventRecorder {
   Instant get_heard_time(const std::string& node) const;
   Duration get_idle_time(Instant now) const;
   Duration get_short_timeout(Instant now) const;
+  bool has_leader_missed(const NetworkConfig& config, const EdgeSilences::Silence& silence) const;
   void record_edge_interruptions(const ClockReading& time, const NetworkConfig& config);
   void find_node_conditions(const ClockReading& time, const NetworkConfig& config, Conditions& conditions);
   void find_impaired_edges(const ClockReading& time, Conditions& conditions) const;

@@ -429,6 +429,33 @@ TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
   EXPECT_THAT(list_causes("far"), ElementsAre("network", "last_mile"));
 }
 
+TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeDuringAPauseOfTheLeaderExplainsAGap) {
+  set_delay(600ms);
+  auto leader = keepers_.extract("b-gateway-0");
+  is_cut_ = [](const std::string& from, const std::string&) { return from == "b-edge"; };
+  run_for(600ms);
+  start_span(subscribers_[1], kLastMile);
+  run_for(1400ms);
+  keepers_.insert(std::move(leader));
+  run_for(1s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  start_span(subscribers_[1], kDelivering);
+  run_for(5s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+}
+
+TEST_F(GapAttributionTest, ACutOfTheSecondGatewayExplainsNoGap) {
+  set_delay(600ms);
+  is_cut_ = [](const std::string& from, const std::string&) { return from == "b-gateway-1"; };
+  run_for(600ms);
+  start_span(subscribers_[1], kLastMile);
+  run_for(1s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  start_span(subscribers_[1], kDelivering);
+  run_for(5s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("last_mile"));
+}
+
 TEST_F(GapAttributionTest, ALossyEdgeIsNotBlamedOnItsOnlyHolder) {
   is_cut_ = [&](const std::string& from, const std::string&) {
     return from == "b-edge" && random_.draw_fraction() < 0.4;
