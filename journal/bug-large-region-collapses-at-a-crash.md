@@ -14,7 +14,7 @@
 | A queue kept all edges at the report rate of an alert | A queue that waits for CPU time raises none |
 | A failed gateway's queue, and the subscribers of failed edges, made their handshakes within a second | In a busy region they take 6 s and 10 s. A search for a source starts later there, with four probes |
 
-**Found by the independent network test (model-run) in the first version.** After one stall of the gateways, a subscriber stayed at an edge that was then cut off from them. Such an edge now stops
+**Found by the independent network test (model-run) in the first version.** After one stall of the gateways, a subscriber stayed at an edge that was then cut off from them, or lost most of their packets. Such an edge now stops
 reporting the shortage, and its subscribers move to their standbys. The others accept moves and repair claims, and a subscriber that stays late tries its standby every one to eight delays.
 
 **Tried.** The same pause and damping in a region of 18 edges delivered less during a shortage of the whole host, in one run. Giving spare capacity to shed subscriptions by rank changed nothing.

@@ -86,6 +86,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // How far the round trip exceeds the shortest one on this connection.
   Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
+  Instant get_lossy_time() const { return loss_check_.get_lossy_time(); }
   LinkCondition get_condition() const { return condition_; }
   Duration get_delay() const { return delay_; }
   // The sum of the live pulls' rates, less what the link has recently left unused. Call it regularly.

@@ -153,12 +153,16 @@ class FileInput final : public Input {
       }
       pollfd entry{descriptor_.get(), POLLIN};
       const int ready_count = poll(&entry, 1, kIdleTimeoutMs);
-      const ssize_t size = ready_count > 0 ? read(descriptor_.get(), block.data(), block.size()) : ready_count;
+      // poll does not report the end of a writer that had left before the descriptor was opened.
+      const bool is_read = ready_count > 0 || (ready_count == 0 && is_reopened_);
+      ssize_t size = is_read ? read(descriptor_.get(), block.data(), block.size()) : ready_count;
+      const bool has_ended = is_read && size == 0;
+      if (size < 0 && errno == EAGAIN && ready_count == 0) size = 0;
       if (size < 0 && (errno == EINTR || errno == EAGAIN)) continue;
       if (size < 0) return make_error("cannot read \"{}\": {}", path_, describe_errno());
       pacer.set_declared_rate(declared_rate_);
       schedule_bytes(pacer, Bytes(block).first(static_cast<size_t>(size)));
-      if (size == 0 && ready_count > 0) break;
+      if (has_ended) break;
       if (size < static_cast<ssize_t>(block.size())) std::this_thread::sleep_for(kDeliveryInterval);
     }
     return {};
@@ -166,6 +170,7 @@ class FileInput final : public Input {
 
   // A descriptor reports the end of its last writer until it is closed, and the pipe may be created again.
   bool wait_for_writer(const std::stop_token& stop) {
+    is_reopened_ = true;
     while (!stop.stop_requested()) {
       if (FileDescriptor descriptor = open_for_reading(path_); descriptor.is_open() && is_named_pipe(path_))
         descriptor_ = std::move(descriptor);
@@ -211,7 +216,8 @@ class FileInput final : public Input {
   std::shared_ptr<DueQueue> queue_;
   std::atomic<DataRate> declared_rate_;
   bool allows_restart_ = false;
-  // Only the thread changes these three.
+  // Only the thread changes these four.
+  bool is_reopened_ = false;
   Buffer chunk_;
   std::atomic<Instant> scheduled_time_ = kLongAgo;
   std::atomic<Duration> unscheduled_duration_{};  // Of what the pacer and the pipe hold.

@@ -191,8 +191,13 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
   const auto is_heard = [&](const auto& named) {
     return now - named.second->get_link().get_last_heard_time() < 3 * get_failure_timeout(config_->delay);
   };
+  // Late gateways lose no packets. That is a fault of this edge's own line.
+  const auto is_lossy = [&](const auto& named) {
+    return now - named.second->get_link().get_lossy_time() < config_->delay;
+  };
   has_gateway_shortage_ = now - gateway_shortage_time_ < std::min(config_->delay, kMaxShortageMemory) &&
-                          (live_feed_count == 0 || std::ranges::any_of(upstreams_, is_heard));
+                          (live_feed_count == 0 || std::ranges::any_of(upstreams_, is_heard)) &&
+                          std::ranges::none_of(upstreams_, is_lossy);
   is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
   for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }

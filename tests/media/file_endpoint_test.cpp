@@ -267,6 +267,23 @@ TEST(PipeInput, TakesTheNextWriterIfItMayRestart) {
   }
 }
 
+// The input pauses after a writer without data, and then opens the pipe again.
+TEST(PipeInput, ReportsTheEndOfAWriterThatLeftBeforeThePipeWasReopened) {
+  const ScratchFile file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  InputRecorder recorder(file.path);
+  recorder.get_input().allow_restart();
+  recorder.get_input().start(DataRate::from_mbps(10));
+  for (size_t run_count = 1; run_count <= 4; ++run_count) {
+    std::ofstream(file.path) << "abc";
+    ASSERT_TRUE(recorder.run_until([&] { return std::exchange(recorder.end_result, {}).has_value(); }));
+    EXPECT_EQ(recorder.payloads.size(), run_count);
+    recorder.run_until([] { return false; }, 30ms);
+    std::ofstream(file.path).close();
+    recorder.run_until([] { return false; }, 5ms);
+  }
+}
+
 TEST(PipeInput, TheNextWriterDoesNotCatchUpWithTheTimeWithoutOne) {
   const ScratchFile file;
   ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
