@@ -15,6 +15,7 @@ class ReleaseStamper {
   // Call it at least every 50 ms.
   void note_progress(Instant now) {
     if (progress_time_ != kLongAgo && now - progress_time_ > kMinStallTime) {
+      precedes_earlier_stall_ = precedes_stall();
       if (!is_catching_up(progress_time_)) stall_start_time_ = progress_time_;
       stall_end_time_ = now;
     }
@@ -28,13 +29,19 @@ class ReleaseStamper {
   // overflow.
   void stamp_packet(Instant now, Instant due_time, bool is_discontinuous, InputPacket& packet) {
     note_progress(now);
-    packet.follows_overflow =
-        is_discontinuous && arrival_time_ + kMaxFrameInterval > stall_start_time_ && arrival_time_ < stall_end_time_;
+    packet.follows_overflow = is_discontinuous && precedes_stall();
+    precedes_earlier_stall_ = false;
     const Instant earliest_time = is_catching_up(now) ? stall_start_time_ : now - kMaxAge;
     packet.arrival_time = arrival_time_ = std::max({arrival_time_, earliest_time, std::min(due_time, now)});
   }
 
  private:
+  // True if the packet after the last one was due during a stall.
+  bool precedes_stall() const {
+    return precedes_earlier_stall_ ||
+           (arrival_time_ + kMaxFrameInterval > stall_start_time_ && arrival_time_ < stall_end_time_);
+  }
+
   static constexpr Duration kMinStallTime = 100ms;
   static constexpr Duration kCatchUpTime = 500ms;
   // An encoder that was silent for longer before a stall was off.
@@ -45,6 +52,7 @@ class ReleaseStamper {
   Instant progress_time_ = kLongAgo;
   Instant stall_start_time_ = kLongAgo;
   Instant stall_end_time_ = kLongAgo;
+  bool precedes_earlier_stall_ = false;
   Instant arrival_time_ = kLongAgo;
 };
 
