@@ -42,5 +42,19 @@ TEST_F(ReleaseStamperTest, TakesAStallWhileTheEncoderIsOffForNoOverflow) {
   EXPECT_FALSE(stamp_packet(9000ms, 9000ms, true).follows_overflow);
 }
 
+TEST(ReleaseStamper, ASecondStallDoesNotHideTheLossOfTheFirst) {
+  ReleaseStamper stamper;
+  InputPacket packet;
+  Instant now{1h};
+  stamper.note_progress(now);
+  stamper.stamp_packet(now, now, false, packet);
+  for (now += 2s; now < Instant{1h + 10s}; now += 10ms) stamper.note_progress(now);
+  stamper.note_progress(now += 200ms);
+  stamper.stamp_packet(now, now, true, packet);
+  EXPECT_TRUE(packet.follows_overflow);
+  stamper.stamp_packet(now, now, true, packet);
+  EXPECT_FALSE(packet.follows_overflow);
+}
+
 }  // namespace
 }  // namespace feedrelay
