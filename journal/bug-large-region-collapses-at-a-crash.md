@@ -21,5 +21,8 @@ reporting the shortage, and its subscribers move to their standbys. The others a
 
 **Tests.** `BusyRegionTest.*`, `AdmissionGuard.LateGateways…`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
 
+**Still open,** as before this fix, and without a test: while the gateways keep stalling, a subscriber stayed on an edge with a choked uplink (2 of 2 runs).
+Between edges that keep stalling, a failover took 3 s too long in 4 of 30 runs, and in 2 of 30 before.
+
 **Cost.** After a shortage of 3 s or more, the queue takes up to 5 s longer. In a region without spare CPU time, a subscriber lacks a standby for up to 10 s, and starts a search up to a quarter
 of the delay later. During a shortage of a large region's gateways, and for up to 5.5 s afterwards, a subscriber with half of its margin does not leave an edge that is merely slow.
