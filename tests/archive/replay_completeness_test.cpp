@@ -552,6 +552,25 @@ TEST_F(ReplayCompleteness, AFileThatIsRewoundAtARestartOnTheSameSpoolIsReplayedT
   expect_replay({kFeed}, true, "0-129 5-254");
 }
 
+// An open bug: the unaired epoch with payloads 100 to 169 is not compared with its predecessor.
+TEST_F(ReplayCompleteness, ARestartOnTheSameSpoolWithALaterCopyRepeatsNoPayload) {
+  publish(200);
+  main_.kill();
+  main_.start();
+  times_.resize(100);
+  main_.is_accepted = main_.has_live_path = false;
+  publish(70);
+  // After its acceptance, the publisher discards its input up to the predecessor's last payload.
+  main_.stand_by();
+  set_connected(main_, true);
+  publish({}, 30);
+  publish(200);
+  main_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_, {kFeed});
+  EXPECT_TRUE(replay.is_complete());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay.format_runs(), "0-399"), "0-199 100-169 200-399");
+}
+
 TEST_F(ReplayCompleteness, AStreamThatIsPublishedTwiceIsReplayedTwice) {
   for (const Duration clock_error : {0s, -5s}) {
     main_.clock_error = clock_error;

@@ -262,6 +262,70 @@ TEST_P(ShortOverlapTest, ALaterCopyRepeatsNoPayload) {
   expect_whole_stream(1020ms);
 }
 
+// Open bugs: the successor's copy is 600 ms later, and it airs the payloads that both publishers get again.
+class RepeatedOverlapTest : public HandoverTest {
+ protected:
+  void start_handover() {
+    spare_.encoder.latency_packets = kCopyLag / kPacketInterval;
+    encode_for(4s);
+    finish_publisher(main_);
+    encode_for(kCopyLag - kOverlapCount * kPacketInterval);
+    start_publisher(spare_);
+  }
+  void cut_off_successor_for(Duration duration) {
+    cut_off(kStandby);
+    encode_for(duration);
+    cut_links_.clear();
+  }
+  // `input_duration` is that of the successor's input.
+  void check_release_count(Duration input_duration) {
+    network_.run_for(kDelay + 1s);
+    const size_t payload_count = (4s + input_duration) / kPacketInterval - kOverlapCount;
+    EXPECT_EQ(gap_count_, 0);
+    ASSERT_GE(releases_.size(), payload_count);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), payload_count), std::to_string(payload_count + kOverlapCount));
+  }
+
+ private:
+  static constexpr Duration kCopyLag = 600ms;
+  static constexpr int kOverlapCount = 10;
+};
+
+// The input has too few runs of identical payloads for a probe until the wait for its result has ended.
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceIfPaddingDelaysTheFirstProbe) {
+  main_.encoder.get_payload =
+      spare_.encoder.get_payload = [](uint64_t number) { return number % 100 == 90 ? number : kNullPayload; };
+  start_handover();
+  encode_for(2s);
+  check_release_count(2s);
+}
+
+// The overlap has 3 runs, too few for a fingerprint, and its first payload is not unique.
+TEST_F(RepeatedOverlapTest, AnOverlapThatBeginsWithPaddingAirsOnce) {
+  main_.encoder.get_payload =
+      spare_.encoder.get_payload = [](uint64_t number) { return number % 10 == 5 ? number : kNullPayload; };
+  start_handover();
+  encode_for(2s);
+  check_release_count(2s);
+}
+
+// The packets of the overlap have expired at the ingests when the first probe arrives.
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateAcceptance) {
+  start_handover();
+  cut_off_successor_for(2s);
+  encode_for(2s);
+  check_release_count(4s);
+}
+
+// The successor is accepted before its first probe, and waits for the result for a tenth of the delay.
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateProbeResult) {
+  start_handover();
+  encode_for(15ms);
+  cut_off_successor_for(300ms);
+  encode_for(2s);
+  check_release_count(2315ms);
+}
+
 TEST_F(HandoverTest, AFileThatIsPublishedTwiceIsNoLaterCopy) {
   encode_for(1s);
   finish_publisher(main_);
