@@ -10,4 +10,4 @@ fix, and has been seen only in virtual time.
 
 **Attempt.** None yet.
 
-**Test.** `StoppingPublisherTest.ASuccessorAtAnotherIngestWaits` has the expected failure.
+**Test.** `StoppingPublisherTest.ASuccessorAtAnotherIngestWaits` has the expected failure for the repeats, and checks that no payload is lost.

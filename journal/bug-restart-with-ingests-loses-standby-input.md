@@ -7,7 +7,7 @@
 **Fix.** An ingest must not lose the roles of a feed's publishers by restarting.
 
 - Gateways keep each ingest's last view of a feed with a standby, and return it in their answer to its query for the last packet.
-- A new publisher waits for the first answer, until the ingest has run for 1 s, and then becomes the standby.
+- A new publisher waits for the first answer, until the ingest has run for 1 s, and becomes the standby if the other publisher is running.
 - A standby redials as early as an active publisher. With the same stream, it reserves the feed during its first 0.6 s of contact.
 - A standby with the same stream records its history whenever the active publisher changes without a takeover.
 
@@ -16,7 +16,12 @@
 With real processes at a delay of 2.5 s, six restarts after 1 s missed 6 packets live in total, instead of about 100 each. Two restarts after 2 s missed 292,
 because the redial and the 0.6 s of contact exceed the rest of the delay. All were recorded.
 
-**Cost.** If both publishers restart with the ingests, the feed resumes at a keyframe, as it does without a restart of the ingests.
+**Regression.** The independent check of the fixes (model-run) killed the standby too. The restarted publisher became the standby of a dead publisher, and
+discarded up to 1.75 s of input before a keyframe, in the recording too. A view from before the ingest's start now makes a standby only after
+its active publisher is heard again, or a standby has reserved the feed. The new publisher spools its input while it waits for that.
+
+**Cost.** That wait lasts until the ingest has run for 1 to 1.5 s. If the standby has died, it costs live packets at short delays: about 0.8 s at a delay of 0.3 s.
+A restarted standby that gets a keyframe during the wait takes over there. In both cases, the earlier input is only saved.
 After a change without a takeover, up to 1.5 delays of input are uploaded twice.
 
 **Still open.** If the gateways restart too, that time is saved but does not air: the last test's last check is expected to fail. Ingests would have to hold
@@ -25,3 +30,5 @@ back every new publisher until a standby has had the time to redial. That is not
 **With a later copy.** The independent network check (model-run) delayed the standby's input by 400 ms. The recording ended before that copy had passed the
 downtime, and a replay omitted the packets whose timestamps overlapped the new epoch. The standby now records for its lag plus one timeout, so both
 epochs share payloads. `StandbyTest.RecordsUntilItsLaterCopyHasPassedTheDowntimeOfARestartedPublisher` shows it.
+
+A running standby with another stream reserves nothing, so the restarted publisher may air first. It did in 1 of 5 simulated restarts.

@@ -25,6 +25,8 @@ constexpr Duration kSignalTimeout = 2s;
 
 // Gateways redial an ingest that has restarted within this time.
 constexpr Duration kGatewayRedialTimeout = 1s;
+// The same for publishers, whose paths may be slower.
+constexpr Duration kPublisherRedialTimeout = 1500ms;
 // For the answers of all gateways.
 constexpr Duration kQueryTimeout = 500ms;
 
@@ -132,7 +134,7 @@ class PublisherGate::Session final : public ConnectionHandler {
                        .wall_time = connection->get_environment().get_wall_time(now),
                        .send_time = now};
     // A publisher without a term has not aired, and the gateways may have restored the view since its acceptance.
-    if (was_accepted && request.term.number == 0 && gate_.must_stand_by(now, request))
+    if (was_accepted && request.term.number == 0 && gate_.must_stand_by(now, *this))
       reply.verdict = {Decision::kQueued, kStandbyReason};
     is_standby = feedrelay::is_standby(reply.verdict);
     if (reply.verdict.decision != Decision::kRefused) {
@@ -140,7 +142,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (link && !was_accepted && !request.is_claim) has_queried_ = false;
       if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
       reply.successor_start = successor_start;
-      reply.is_predecessor_pending = request.needs_numbering && gate_.query_last_packet(now, *this);
+      reply.is_predecessor_pending =
+          request.needs_numbering && (gate_.query_last_packet(now, *this) || gate_.is_awaiting_redial(now, *this));
       if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
         reply.predecessor = gate_.find_predecessor(request);
       if (request.needs_numbering)
@@ -290,8 +293,22 @@ bool PublisherGate::query_last_packet(Instant now, const Session& session) {
   return now < query.start_time + std::min(kQueryTimeout, config_->delay / 5) / (is_near_end ? 5 : 1);
 }
 
-bool PublisherGate::must_stand_by(Instant now, const PublishRequest& request) const {
+bool PublisherGate::is_view_unconfirmed(Instant now, const Session& session) const {
+  if (session.request.term.number > 0 || session.connection == nullptr) return false;
+  const PublisherView view = views_.get_view(now, session.request.feed);
+  return view.active && view.active->heard_time < session.connection->get_environment().start_time && !view.is_reserved;
+}
+
+bool PublisherGate::is_awaiting_redial(Instant now, const Session& session) const {
+  const Duration timeout = std::clamp(config_->delay / 2, kGatewayRedialTimeout, kPublisherRedialTimeout);
+  return is_view_unconfirmed(now, session) && now < session.connection->get_environment().start_time + timeout;
+}
+
+bool PublisherGate::must_stand_by(Instant now, const Session& session) const {
+  const PublishRequest& request = session.request;
   if (request.is_standby) return true;
+  // Both publishers of that view may have died, and a standby would discard its input up to a keyframe.
+  if (is_view_unconfirmed(now, session)) return false;
   const PublisherView view = views_.get_view(now, request.feed);
   const std::optional<ActivePublisher>& active = view.active;
   if (!active || request.is_from(active->term, active->epoch)) return false;
@@ -321,7 +338,7 @@ std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& s
     return Verdict{is_alive && !is_stopping ? Decision::kRefused : Decision::kQueued, "feed_in_use"};
   };
   if (const Session* incumbent = find_publisher(request.feed)) {
-    if (incumbent->is_finished()) return {};
+    if (incumbent->is_finished() || (request.term.number > 0 && is_awaiting_redial(now, *incumbent))) return {};
     if (auto verdict =
             check_rival(incumbent->request.term, incumbent->request.epoch, incumbent->link->get_last_heard_time(),
                         kInFlightAllowance, incumbent->request.is_stopping))
@@ -418,7 +435,7 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
   }
   // A later heartbeat of a replaced epoch would keep the subscribers from entering the successor's.
   if (session.successor_start || request.is_replaced) return {Decision::kQueued, "feed_in_use"};
-  if (must_stand_by(now, request)) {
+  if (must_stand_by(now, session)) {
     views_.record_standby(now, request);
     return {Decision::kQueued, kStandbyReason};
   }

@@ -60,7 +60,12 @@ class PublisherGate {
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);
-  bool must_stand_by(Instant now, const PublishRequest& request) const;
+  // True if `session` has no term, the active publisher was last heard before this ingest started, and no standby has
+  // reserved the feed.
+  bool is_view_unconfirmed(Instant now, const Session& session) const;
+  // True while `session` waits for the publishers of an unconfirmed view to redial.
+  bool is_awaiting_redial(Instant now, const Session& session) const;
+  bool must_stand_by(Instant now, const Session& session) const;
   // Empty unless another publisher, at any ingest, keeps the one of `session` out.
   std::optional<Verdict> check_rivals(Instant now, const Session& session) const;
   bool may_drain(Instant now, const Session& session) const;

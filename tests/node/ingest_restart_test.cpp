@@ -26,10 +26,12 @@ class JointRestartTest : public testing::WithParamInterface<std::pair<Duration, 
     if (restarts_gateway_) restart_relay(kGateway);
     publisher.acceptance_count = 0;
     start_publisher(publisher);
+    if (restarts_standby_) start_publisher(standby_);
     encode_for(4s);
   }
 
   bool restarts_gateway_ = false;
+  bool restarts_standby_ = false;
 };
 
 class ActiveRestartTest : public JointRestartTest {};
@@ -55,8 +57,27 @@ TEST_P(ActiveRestartTest, TheRestartedPublisherTakesOverIfTheStandbyHasDied) {
   restart_with_ingests(main_);
   network_.run_for(GetParam().first);
   EXPECT_EQ(main_.acceptance_count, 1);
-  const Duration first_keyframe_time = std::chrono::ceil<std::chrono::seconds>(3100ms + GetParam().second);
-  EXPECT_LE(releases_.at(find_takeover()).payload, first_keyframe_time / kPacketInterval);
+  EXPECT_EQ(releases_.at(find_takeover()).payload, (3100ms + GetParam().second) / kPacketInterval);
+}
+
+TEST_P(ActiveRestartTest, TheRestartedPublisherAirsAllItsInputIfItsSuccessorHasDied) {
+  swap_roles();
+  kill_publisher(standby_);
+  restart_with_ingests(main_);
+  network_.run_for(GetParam().first);
+  EXPECT_EQ(releases_.at(find_takeover()).payload, (6100ms + GetParam().second) / kPacketInterval);
+  EXPECT_TRUE(are_payloads_ascending());
+}
+
+TEST_P(ActiveRestartTest, ARestartedStandbyDoesNotDiscardTheRestartedPublishersInput) {
+  kill_publisher(standby_);
+  restarts_standby_ = true;
+  main_.saved_payloads.clear();
+  restart_with_ingests(main_);
+  main_.saved_payloads.merge(standby_.saved_payloads);
+  EXPECT_EQ(main_.saved_payloads.size(), 4s / kPacketInterval);
+  network_.run_for(GetParam().first);
+  EXPECT_TRUE(are_payloads_ascending());
 }
 
 // The redial and the standby's observation time exceed the rest of the delay.
@@ -72,6 +93,14 @@ TEST_P(LongDowntimeTest, TheRunningStandbyTakesOverAndSavesTheDowntime) {
   EXPECT_TRUE(are_payloads_ascending());
   standby_.saved_payloads.merge(main_.saved_payloads);
   EXPECT_EQ(standby_.saved_payloads.size(), *standby_.saved_payloads.rbegin() + 1);
+}
+
+TEST_P(LongDowntimeTest, TheRestartedPublisherSavesAllItsInputIfTheStandbyHasDied) {
+  kill_publisher(standby_);
+  main_.saved_payloads.clear();
+  restart_with_ingests(main_);
+  EXPECT_EQ(main_.saved_payloads.size(), 4s / kPacketInterval);
+  EXPECT_TRUE(are_payloads_ascending());
 }
 
 class StandbyRestartTest : public JointRestartTest {};
