@@ -11,5 +11,8 @@
 **Test.** `RistRunTrackerTest.AStepBackOfTheTimestampsAloneStartsNoRun`.
 
 **Still open.** The rule was the attempt to fix a lasting step back of more than `buffer`. librist then takes the packets for late ones and resets the flow, so about one `buffer`
-is lost, and counted (`RistTest.AnInputLosesNothingAtAStepBackOfTheTimestampsAlone`, expected to fail). The first packet does not show whether a step lasts.
+is lost, and counted (`RistTest.AnInputLosesNothingAtAStepBackOfTheTimestampsAlone`, expected to fail; it asserts the count, which follows with the next released packet).
+The first packet does not show whether a step lasts.
 B-frames at 2 frames/s also lose 15 to 44 of 650 packets, with a count. Rewriting the timestamps towards librist was not tried.
+
+Under load, 2 of 264 runs of that test lost nothing, for a reason that was not traced. It therefore makes up to five trials.
