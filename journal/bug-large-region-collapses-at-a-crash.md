@@ -16,13 +16,13 @@
 
 **Found by the independent network test (model-run) in the first version.** After one stall of the gateways, a subscriber stayed at an edge that was then cut off from them, or lost most of their packets. Such an edge now stops
 reporting the shortage, and its subscribers move to their standbys. The others accept moves and repair claims, and a subscriber that stays late tries its standby every one to eight delays.
+Subscribers also stayed on a choked edge while the gateways stalled once a second, in 22 of 60 simulations. A gateway now reports a shortage only after a second; 1 of 60 fails, as before the first version.
 
 **Tried.** The same pause and damping in a region of 18 edges delivered less during a shortage of the whole host, in one run. Giving spare capacity to shed subscriptions by rank changed nothing.
 
-**Tests.** `BusyRegionTest.*`, `AdmissionGuard.LateGateways…`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
+**Tests.** The regression `choked-edge-beside-late-gateways`, `BusyRegionTest.*`, `AdmissionGuard.LateGateways…`, `LargeRegionRecordsTest.*`, `SearchPauseTest.TheSearchPausesWhileAllEdges…` and `CollapseTest.SubscribersDoNotSearchWhile…`.
 
-**Still open,** as before this fix, and without a test: while the gateways keep stalling, a subscriber stayed on an edge with a choked uplink (2 of 2 runs).
-Between edges that keep stalling, a failover took 3 s too long in 4 of 30 runs, and in 2 of 30 before.
+**Still open,** without a test. Between edges that keep stalling, a failover took 3 s too long in 4 of 30 runs, and in 2 of 30 before.
 
 **Cost.** After a shortage of 3 s or more, the queue takes up to 5 s longer. In a region without spare CPU time, a subscriber lacks a standby for up to 10 s, and starts a search up to a quarter
 of the delay later. During a shortage of a large region's gateways, and for up to 5.5 s afterwards, a subscriber with half of its margin does not leave an edge that is merely slow.

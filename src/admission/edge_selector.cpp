@@ -331,13 +331,19 @@ class Selector final : public EdgeSelector {
     wakeup_.schedule(now + host_.get_delay() / 10);
   }
 
-  // During a shortage of the gateways, an edge that does not report it and delivers nothing hears none of them. The
-  // standby cannot prove its supply then, but a paused subscriber pulls from its first edge.
-  void leave_isolated_edge(Instant now) {
+  bool has_link_fault(Instant now, const EdgeSession& session) const {
+    return !session.is_healthy && !host_.is_overloaded(now, session.peer);
+  }
+
+  // During a shortage of the gateways, an edge that does not report it and delivers nothing hears none of them. Nor
+  // does that shortage explain a failing link. The standby cannot prove its supply then, but a paused subscriber pulls
+  // from its first edge.
+  void leave_faulty_edge(Instant now) {
     std::vector<EdgeSession>& sessions = pool_.get_sessions();
     if (sessions.size() < 2 || !search_.is_short_of_time(now) || !sessions[1].is_usable() ||
-        host_.reports_gateway_shortage(sessions[0].peer) || !host_.reports_gateway_shortage(sessions[1].peer))
+        !host_.reports_gateway_shortage(sessions[1].peer))
       return;
+    if (host_.reports_gateway_shortage(sessions[0].peer) && !has_link_fault(now, sessions[0])) return;
     pool_.move_to_front(sessions[1]);
     assign_claims(now);
   }
@@ -369,7 +375,7 @@ class Selector final : public EdgeSelector {
                                .lacks_room = is_primary_up && pool_.get_suspension() == Denial::kCpuSaturated &&
                                              !sessions[0].has_alternatives};
     for (const EdgeSession& session : sessions) {
-      if (host_.is_down(now, session.peer) || session.denial != Denial::kNone) continue;
+      if (host_.is_down(now, session.peer) || session.denial != Denial::kNone || has_link_fault(now, session)) continue;
       (host_.reports_gateway_shortage(session.peer) ? status.has_starved_edge : status.has_supplied_edge) = true;
     }
     return status;
@@ -389,7 +395,7 @@ class Selector final : public EdgeSelector {
         !is_backing_off && status.has_starved_edge && !status.has_supplied_edge && has_standby(now);
     if (pool_.is_throttled() || tries_only_standby) {
       pause_search(now);
-      leave_isolated_edge(now);
+      leave_faulty_edge(now);
       return list_edges();
     }
     if (is_backing_off) {

@@ -24,6 +24,8 @@ constexpr double kLossDecay = 0.7;
 constexpr Duration kLossMemory = 1s;
 // A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
 constexpr Duration kOutputLinger = 200ms;
+// A brief stall costs no packet, and must not keep subscribers from leaving a faulty edge.
+constexpr Duration kMinGatewayShortageDuration = 1s;
 
 // A rights-holder's profile may be used at several sites, and one address may be that of several rights-holders' NAT.
 uint64_t hash_site(const Connection& connection) {
@@ -136,12 +138,17 @@ void Scheduler::record_input_wait(Instant now, Duration wait) {
 }
 
 bool Scheduler::has_gateway_shortage(Instant now) const {
-  if (policy_.is_last_hop) return has_gateway_shortage_;
+  return policy_.is_last_hop ? has_gateway_shortage_
+                             : lacks_cpu_time(now) && now - spare_cpu_time_ > kMinGatewayShortageDuration;
+}
+
+bool Scheduler::lacks_cpu_time(Instant now) const {
   return has_late_input(now) || !has_time_for_another_stream() ||
          (is_late() && !is_pacing() && !(is_overloaded() && detector_.is_uplink_limited()));
 }
 
 Instant Scheduler::poll(Instant now, Input input) {
+  if (!lacks_cpu_time(now)) spare_cpu_time_ = now;
   if ((is_overloaded() && !detector_.is_uplink_limited()) || !has_time_for_another_stream()) shortage_time_ = now;
   const bool is_overdue = utilization_ >= kFullUtilization && now - deadline_ > kLongDelayBatchingInterval;
   lateness_ = std::clamp(now - deadline_, is_running_ ? lateness_ : 0ms, kMaxCompensatedLateness);

@@ -118,6 +118,8 @@ class Scheduler {
   using Timer = std::pair<Instant, uint64_t>;
   using LinkQueue = std::deque<LinkSender*>;
 
+  bool lacks_cpu_time(Instant now) const;
+
   // For LinkSender.
   uint64_t add_link(LinkSender& link);
   void remove_link(LinkSender& link);
@@ -183,6 +185,7 @@ class Scheduler {
   LinkPolicy policy_;
   bool is_draining_ = false;
   bool is_node_full_ = false;
+  Instant spare_cpu_time_ = kLongAgo;  // Of the last poll without lacks_cpu_time.
   bool has_gateway_shortage_ = false;
   bool has_probe_limit_ = false;
   SendCounters counters_;

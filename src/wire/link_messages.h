@@ -254,8 +254,8 @@ struct LinkProgress {
   bool is_narrow = false;  // The paths, which other links share, have no room for duplicates.
   uint32_t train_id = 0;   // Of the last train that was sent.
   bool is_train = false;   // Part of that train: it has full size, sent_count is its index, and no other field counts.
-  // From a gateway: it is short of CPU time. From an edge of a large region: most of its gateways are, so no sibling
-  // would deliver more.
+  // From a gateway: it has lacked CPU time for a second. From an edge of a large region: most of its gateways have, so
+  // no sibling would deliver more.
   bool has_gateway_shortage = false;
   std::vector<FeedProgress> entries;
 
