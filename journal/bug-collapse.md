@@ -40,7 +40,7 @@ One run each, on a virtual machine whose speed varied by a factor of two, and wi
 | `weak-subscribers` on 14 cores | 18.3 million missed | 5.6 million missed; the emulator's two threads are up to 2.4 s behind |
 | One region of `thousand-nodes` on 7 cores | Collapses at the surge | Three of five runs collapse at a gateway's kill or restart, or when the host slows down |
 
-What a late gateway still receives: edge reports, which alerts and unanswered reports make five times as frequent; heartbeats; and delivery records, which each gateway of a region
+[A further fix](bug-large-region-collapses-at-a-crash.md) has later figures. What a late gateway still receives: edge reports, which alerts and unanswered reports make five times as frequent, and delivery records, which each gateway of a region
 sends to every other. A subscriber whose edges have no supply, but CPU time, holds a dozen connections. A large mesh behind a network that queues for seconds, as
 [the lab's did](bug-emulator-starved-by-relays.md), does not recover.
 
