@@ -13,3 +13,7 @@
 **Cost.** While the replaced host is down, a replay that includes a later restart, or whose `--to` is over 0.5 s after the last packet, is `incomplete`.
 
 **Limit.** Archives cannot tell a destroyed host from one that is cut off and recording. The doubt ends after an hour without any epoch, so that it does not extend to all later events.
+
+**Still open,** and caused by this fix. In the independent check of the fixes (model-run), the replaced publisher crashed and returned with an empty spool, or never. A replay from 2 s before
+the next match, within that hour, returned every packet and exited with 4. Not attempted: a shorter doubt in `find_replaced_spool_times` would restore the silent loss.
+`ACrashedHostRaisesNoDoubtAboutAnEventWithinTheNextHour` is expected to fail.

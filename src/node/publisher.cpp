@@ -248,7 +248,8 @@ class Publisher::State final : public FeedProvider {
     const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(environment_.seed);
     input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, activity.end_time};
     // Its standby may continue the feed, which only an ingest can tell.
-    if (is_paired_) input->end_time.reset();
+    const bool has_standby_left = request_.acceptance_time > standby_report_time_ + timeout;
+    if (is_paired_ && !has_standby_left) input->end_time.reset();
   }
 
   void start_term(Instant now, uint64_t number) {
@@ -437,6 +438,7 @@ class Publisher::State final : public FeedProvider {
       }
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
+      if (reply->view.has_standby) standby_report_time_ = std::max(standby_report_time_, session->get_reply_time());
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
@@ -638,9 +640,10 @@ class Publisher::State final : public FeedProvider {
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
-  bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
-  Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
-  bool is_paired_ = options_.is_standby;   // The feed has had a standby.
+  bool awaits_handover_ = false;            // The epoch is empty until the input is known to have passed it.
+  Instant replacement_end_time_ = kNever;   // Until then, a replaced epoch is repaired.
+  bool is_paired_ = options_.is_standby;    // The feed has had a standby.
+  Instant standby_report_time_ = kLongAgo;  // Of the last reply with `has_standby`.
   InputHistory history_;
   TentativeInput tentative_{options_, random_};
   std::optional<CopyDetector> copy_detector_;  // Until the first packet airs.

@@ -161,6 +161,24 @@ TEST_F(ReplayCompleteness, AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALater
   expect_replay({kFeed, times_[400] - 1min, times_.back() + 1min}, true, "400-599");
 }
 
+// Open bug: the doubt about a replaced spool lasts until the feed has had no epoch for an hour.
+TEST_F(ReplayCompleteness, ACrashedHostRaisesNoDoubtAboutAnEventWithinTheNextHour) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  main_.kill();
+  publish({&standby_}, 200);
+  standby_.stop();
+  cluster_.run_for(20s);
+  standby_.start();
+  cluster_.run_for(2s);
+  publish({&standby_}, 200);
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[400] - 2s});
+  EXPECT_EQ(replay.format_runs(), "400-599");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(replay.is_complete()), "is_complete");
+}
+
 class LateCopyCompleteness : public ReplayCompleteness, public testing::WithParamInterface<uint64_t> {
  protected:
   // `main_` is down from payload 200 to 399. `standby_` records those below `recording_end`, each 400 ms later.

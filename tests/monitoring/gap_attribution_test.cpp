@@ -335,6 +335,26 @@ TEST_F(GapAttributionTest, AnIngestThatHasNotReloadedDoesNotRestoreRemovedFeeds)
   EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), IsEmpty());
 }
 
+// Open bug: a restart loses `was_configured`, so the leader treats the removed feed as an added one.
+TEST_F(GapAttributionTest, ARestartedLeaderRecordsNoEventOfARemovedFeed) {
+  reload_config([](NetworkConfig& config) { config.feeds.push_back({"removed-feed", "stadium"}); });
+  publishers_.push_back({"removed-feed", PublisherState::kSending});
+  run_for(5s);
+  publishers_.back().state = PublisherState::kLost;
+  run_for(5s);
+  const std::shared_ptr<const NetworkConfig> old_config = config_;
+  reload_config([](NetworkConfig& config) { config.feeds.pop_back(); });
+  keepers_.at("a-ingest").set_config(old_config);
+  run_for(5s);
+  const auto count_events = [&] {
+    return std::ranges::count(keepers_.at(viewer_).get_ledger().select_events({}), "removed-feed", &Record::subject);
+  };
+  const auto expected_count = count_events();
+  start_node("a-gateway-0");
+  run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_events(), expected_count), "count_events");
+}
+
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);

@@ -1,4 +1,6 @@
 // What an ingest knows of a real publisher after exits, cuts and restarts.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -66,6 +68,67 @@ TEST_F(PublisherActivityTest, AnOrderlyExitEndsTheFeed) {
   encode_for(1s);
   exit_publisher(false);
   EXPECT_EQ(get_publisher_state(), kStopped);
+}
+
+class UnairedEndTest : public StandbyTest {
+ protected:
+  UnairedEndTest() : StandbyTest({.has_standby = false}) {
+    for (PublisherHost* host : {&main_, &standby_}) host->publication = std::make_shared<PublicationState>();
+    standby_.is_standby = true;
+    start_publisher(main_);
+    encode_for(4s);
+  }
+
+  void start_standby() {
+    start_publisher(standby_);
+    encode_for(4s);
+  }
+  void disconnect_ingests() {
+    cut_links_ = {{kMain, kIngest0}, {kMain, kIngest1}, {kStandby, kIngest0}, {kStandby, kIngest1}};
+    encode_for(4s);
+  }
+  static bool is_end_offered(const PublisherHost& host) {
+    const std::optional<UnairedInput>& input = host.publication->unaired_input;
+    return input && input->end_time;
+  }
+};
+
+TEST_F(UnairedEndTest, APublisherWhoseStandbyLeftBeforeTheOutageOffersItsEnd) {
+  start_standby();
+  kill_publisher(standby_);
+  encode_for(10s);
+  disconnect_ingests();
+  finish_publisher(main_);
+  EXPECT_TRUE(is_end_offered(main_));
+}
+
+TEST_F(UnairedEndTest, APublisherWhoseStandbyLostTheIngestsShortlyBeforeItOffersNoEnd) {
+  start_standby();
+  cut_off(kStandby);
+  encode_for(2s);
+  disconnect_ingests();
+  finish_publisher(main_);
+  ASSERT_TRUE(main_.publication->unaired_input);
+  EXPECT_FALSE(is_end_offered(main_));
+}
+
+// Open bug: neither publisher knows that the other has ended.
+TEST_F(UnairedEndTest, TwoPublishersThatEndDuringTheOutageOfferAnEnd) {
+  start_standby();
+  disconnect_ingests();
+  finish_publisher(main_);
+  finish_publisher(standby_);
+  encode_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_end_offered(main_) || is_end_offered(standby_)), "is_end_offered");
+}
+
+// Open bug: only an ingest reports a standby, and a standby offers no input.
+TEST_F(UnairedEndTest, AStandbyThatStartsDuringTheOutagePreventsTheEndOfTheFeed) {
+  disconnect_ingests();
+  start_standby();
+  finish_publisher(main_);
+  encode_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_end_offered(main_) || standby_.publication->unaired_input), "is_end_offered");
 }
 
 }  // namespace

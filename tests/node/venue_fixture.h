@@ -49,6 +49,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   struct PublisherHost {
     TestNetwork::Host* host = nullptr;
     std::optional<Publisher> publisher;
+    std::shared_ptr<PublicationState> publication;  // If set, start_publisher passes it to the publisher.
     Encoder encoder;
     Verdict verdict{Decision::kQueued};
     size_t acceptance_count = 0;
@@ -123,6 +124,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     state.host->node = &state.publisher.emplace(environment, PublisherOptions{.feed = "feed",
                                                                               .ingests = ingests_,
                                                                               .on_verdict = on_verdict,
+                                                                              .publication = state.publication,
                                                                               .is_standby = state.is_standby,
                                                                               .on_published = on_published,
                                                                               .continues_rtp_sequence = true,

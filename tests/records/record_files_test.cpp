@@ -1,6 +1,7 @@
 #include "records/record_files.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 
@@ -47,6 +48,21 @@ TEST_F(RecordFilesTest, StoresTheCertificateAndThePosition) {
   EXPECT_FALSE(records[0].certificate || records[0].position);
   EXPECT_EQ(records[1].certificate, record.certificate);
   EXPECT_EQ(records[1].position.value().end, 9);
+}
+
+// Open bug: the reader cannot tell zeros over stored records from those of a torn write.
+TEST_F(RecordFilesTest, ZerosOverStoredRecordsOfABackupAreAnError) {
+  for (uint64_t id = 0; id < 40; ++id) append_records({make_record(id, kNoon, 1s)});
+  const fs::path path = directory_ / "2027-01-15.records";
+  const uintmax_t file_size = fs::file_size(path);
+  fs::resize_file(path, file_size / 2);
+  fs::resize_file(path, file_size);
+  RecordReader reader = RecordFiles(directory_).create_reader({});
+  reader.allow_trailing_zeros(path.filename());
+  Ledger ledger;
+  merge_records(reader, ledger);
+  ASSERT_LT(ledger.select_records({}).size(), 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader.get_error()), "get_error");
 }
 
 TEST_F(RecordFilesTest, ATornWriteHidesNoOtherRecord) {
