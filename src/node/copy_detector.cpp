@@ -8,6 +8,8 @@ namespace {
 
 // Two encoders may emit a few equal datagrams. After this many matches, a probe that is not found shows only a hole.
 constexpr size_t kConfirmingMatchCount = 3;
+// Input that waits for a probe result is spooled, but does not reach the archives.
+constexpr Duration kMaxProbeTimeout = 1s;
 
 }  // namespace
 
@@ -28,17 +30,17 @@ void CopyDetector::add_input(Instant now, const PublisherInput& input, uint64_t 
 
 std::optional<InputProbes> CopyDetector::get_probes() const {
   if (!first_probe_) return {};
-  return InputProbes{first_payload_, newest_probe_, is_answered_ ? std::nullopt : first_probe_};
+  return InputProbes{first_payload_, newest_probe_, first_probe_};
 }
 
 void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions) {
-  size_t reply_count = 0;
+  size_t acceptance_count = 0;
   size_t result_count = 0;
   Instant probe_time = kLongAgo;
   has_current_match_ = false;
   for (const auto& session : sessions) {
     const std::optional<PublishReply> reply = session->get_reply();
-    reply_count += reply ? 1 : 0;
+    acceptance_count += reply && reply->verdict.decision == Decision::kAccepted ? 1 : 0;
     if (!reply || !reply->probe_result) continue;
     ++result_count;
     const ProbeResult& result = *reply->probe_result;
@@ -52,11 +54,15 @@ void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSes
     copy_lag_ = match_time_ + std::clamp<Duration>(*result.time_to_end, 0s, kMaxInputLag) - reply->predecessor->time;
   }
   if (!has_current_match_ && probe_time > match_time_) miss_time_ = std::min(miss_time_, probe_time);
-  is_answered_ |= result_count > 0 && result_count == reply_count;
+  // Usually only one ingest holds the predecessor's packets, and it may be the last one to connect.
+  const bool is_searched = probe_time > kLongAgo;
+  is_answered_ |= result_count == (is_searched ? acceptance_count : sessions.size());
 }
 
-bool CopyDetector::is_pending(Instant now, Duration delay) const {
-  return !is_answered_ && now < first_input_time_.value_or(now) + get_max_copy_lag(delay);
+bool CopyDetector::is_pending(Instant now, Duration delay, bool has_recent_predecessor) const {
+  const bool awaits_result = first_probe_ && has_recent_predecessor && !has_match();
+  const Duration timeout = awaits_result ? std::min(delay / 3, kMaxProbeTimeout) : get_max_copy_lag(delay);
+  return !is_answered_ && now < first_input_time_.value_or(now) + timeout;
 }
 
 std::optional<BoundaryPayload> CopyDetector::find_boundary(const InputHistory& history, BoundaryPayload last) const {

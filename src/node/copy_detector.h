@@ -19,8 +19,10 @@ class CopyDetector {
   std::optional<InputProbes> get_probes() const;
   void review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions);
 
-  // True until the ingests have answered a probe, or have had the time to.
-  bool is_pending(Instant now, Duration delay) const;
+  // True until the ingests have answered a probe, or have had the time to. The timeout is longer with
+  // `has_recent_predecessor`, when an ingest may still hold the predecessor's packets.
+  bool is_pending(Instant now, Duration delay, bool has_recent_predecessor) const;
+  bool is_answered() const { return is_answered_; }
   bool has_match() const { return match_count_ > 0; }
   // Adds the lag of a copy to `last`, the predecessor's last payload. Empty if the input is not known to be a copy.
   std::optional<BoundaryPayload> find_boundary(const InputHistory& history, BoundaryPayload last) const;

@@ -15,7 +15,8 @@ constexpr Duration kMinUniqueDuration = 500ms;
 
 }  // namespace
 
-PredecessorIndex::PredecessorIndex(const Epoch& epoch, Sequence end) {
+PredecessorIndex::PredecessorIndex(Instant now, const Epoch& epoch, Sequence end)
+    : has_missing_packet_(epoch.find_first_missing_slot(now) != kNever) {
   StreamFingerprint fingerprint;
   std::array<uint8_t, kMaxPayloadBytes> buffer{};
   for (Sequence sequence = end - std::min(end, kMaxPacketCount); sequence < end; ++sequence) {

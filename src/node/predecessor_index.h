@@ -11,8 +11,10 @@ namespace feedrelay {
 class PredecessorIndex {
  public:
   // Decrypts the packets of `epoch` before `end`.
-  PredecessorIndex(const Epoch& epoch, Sequence end);
+  PredecessorIndex(Instant now, const Epoch& epoch, Sequence end);
 
+  // False if `epoch` lacked a packet whose slot had not passed.
+  bool is_complete() const { return !has_missing_packet_ && !entries_.empty(); }
   // Of the only packet that has `fingerprint`. Empty also in a stream that loops: its next pass is no copy.
   std::optional<WallTime> find_timestamp(uint64_t fingerprint) const;
   // Of the only packet whose payload has `hash`, if too few follow it for a fingerprint.
@@ -29,6 +31,7 @@ class PredecessorIndex {
 
   bool is_unique(uint64_t fingerprint) const;
 
+  bool has_missing_packet_;
   std::vector<Entry> entries_;
 };
 

@@ -186,7 +186,7 @@ struct InputProbe {
 struct InputProbes {
   FirstPacket first_payload;  // Of the whole input.
   InputProbe newest;
-  std::optional<InputProbe> first;  // Until it is answered.
+  std::optional<InputProbe> first;  // Until this ingest has answered it.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -195,7 +195,7 @@ struct InputProbes {
 };
 
 struct ProbeResult {
-  Instant probe_time;
+  Instant probe_time;  // kLongAgo if not found by an ingest that lacks some of the predecessor's packets.
   std::optional<Duration> time_to_end;  // From that position to the predecessor's last packet. Empty if not found.
 
   template <class Visitor>

@@ -91,7 +91,8 @@ class Publisher::State final : public FeedProvider {
 
   Instant poll(Instant now) {
     if (copy_detector_) copy_detector_->review_replies(sessions_);
-    if (awaits_handover_ && (!copy_detector_ || !copy_detector_->is_pending(now, stamper_.get_delay())) &&
+    if (awaits_handover_ &&
+        (!copy_detector_ || !copy_detector_->is_pending(now, stamper_.get_delay(), has_recent_predecessor(now))) &&
         is_handover_due(now, history_, get_predecessor_payload(), stamper_.get_delay()))
       complete_handover(now);
     const Instant pacing_deadline = stamper_.stamp_paced_input(now);
@@ -346,8 +347,7 @@ class Publisher::State final : public FeedProvider {
   void enter_air(Instant now, const FeedParameters& parameters) {
     stamper_.get_publication().are_timestamps_final = true;
     stamper_.set_parameters(parameters);
-    const bool needs_comparison =
-        awaits_numbering_ ? has_recent_predecessor(now) : copy_detector_ && copy_detector_->has_match();
+    const bool needs_comparison = may_repeat_predecessor(now);
     if (awaits_numbering_ && !needs_comparison) start_numbering(now);
     awaits_numbering_ = false;
     // The numbering may have timed out, or the predecessor has sent more packets since.
@@ -382,6 +382,12 @@ class Publisher::State final : public FeedProvider {
       return reply && reply->verdict.decision == Decision::kAccepted && reply->predecessor &&
              now - reply->predecessor->time < reply->parameters.delay;
     });
+  }
+
+  bool may_repeat_predecessor(Instant now) const {
+    if (awaits_numbering_) return has_recent_predecessor(now);
+    if (!copy_detector_) return false;
+    return copy_detector_->has_match() || (!copy_detector_->is_answered() && has_recent_predecessor(now));
   }
 
   BoundaryPayload get_predecessor_payload() const {

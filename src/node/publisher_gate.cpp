@@ -77,17 +77,19 @@ class PublisherGate::Session final : public ConnectionHandler {
   }
 
   // An input that begins like the predecessor's is the same file again, and no copy.
-  std::optional<ProbeResult> search_probes(Instant now, const InputProbes& probes, const PublishReply& reply) {
+  ProbeResult search_probes(Instant now, const InputProbes& probes, const PublishReply& reply) {
     const std::optional<LastPacket>& last = reply.predecessor;
     const FirstPacket& first_payload = probes.first_payload;
-    if (!last || gate_.views_.get_succession(request.feed).has_first_payload(first_payload.payload_hash)) return {};
+    if (!last) return {kLongAgo};
     if (!predecessor_index_) {
       const Feed* const feed = gate_.views_.find_feed(request.feed);
       const Epoch* const epoch = feed != nullptr ? feed->find_epoch(last->position.epoch) : nullptr;
-      if (epoch == nullptr) return {};
-      predecessor_index_.emplace(*epoch, last->position.end);
+      if (epoch == nullptr) return {kLongAgo};
+      predecessor_index_.emplace(now, *epoch, last->position.end);
     }
     const PredecessorIndex& index = *predecessor_index_;
+    const ProbeResult miss{index.is_complete() ? probes.newest.time : kLongAgo};
+    if (gate_.views_.get_succession(request.feed).has_first_payload(first_payload.payload_hash)) return miss;
     const LoopStatus& loop = reply.predecessor_loop_status;
     const InputProbe first = probes.first.value_or(probes.newest);
     // An overlap that is shorter than a fingerprint shows only in the first payload.
@@ -105,7 +107,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       if ((!loop.is_looping && period <= loop.min_period) || index.spans_duration(period))
         return ProbeResult{time, time_to_end};
     }
-    return {};
+    return miss;
   }
 
   void on_message(Instant now, size_t path_index, Bytes message) override {
@@ -178,7 +180,7 @@ class PublisherGate::Session final : public ConnectionHandler {
         reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
       if (const std::optional<InputProbes>& probes = new_request->probes)
-        reply.probe_result = search_probes(now, *probes, reply).value_or(ProbeResult{probes->newest.time});
+        reply.probe_result = search_probes(now, *probes, reply);
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);

@@ -110,6 +110,7 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
     change_time_ = std::min(change_time_, now);
     const bool is_confirmed = is_accepted && is_reply_current() && !request_.probes;
     request_.send_time = now;
+    if (request_.probes && reply_ && reply_->probe_result) request_.probes->first.reset();
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused     ? kRefusedRequestInterval
                                 : is_confirmed ? kAcceptedRequestInterval

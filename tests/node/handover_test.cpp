@@ -262,7 +262,7 @@ TEST_P(ShortOverlapTest, ALaterCopyRepeatsNoPayload) {
   expect_whole_stream(1020ms);
 }
 
-// Open bugs: the successor's copy is 600 ms later, and it airs the payloads that both publishers get again.
+// The successor's copy is 600 ms later, and both publishers get 10 payloads.
 class RepeatedOverlapTest : public HandoverTest {
  protected:
   void start_handover() {
@@ -277,7 +277,7 @@ class RepeatedOverlapTest : public HandoverTest {
     encode_for(duration);
     cut_links_.clear();
   }
-  // `input_duration` is that of the successor's input.
+  // For open bugs, in which the overlap airs twice. `input_duration` is that of the successor's input.
   void check_release_count(Duration input_duration) {
     network_.run_for(kDelay + 1s);
     const size_t payload_count = (4s + input_duration) / kPacketInterval - kOverlapCount;
@@ -317,13 +317,87 @@ TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateAcceptance) {
   check_release_count(4s);
 }
 
-// The successor is accepted before its first probe, and waits for the result for a tenth of the delay.
+// The successor is accepted before its first probe.
 TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateProbeResult) {
   start_handover();
   encode_for(15ms);
   cut_off_successor_for(300ms);
   encode_for(2s);
-  check_release_count(2315ms);
+  expect_whole_stream(620ms);
+}
+
+// The parameters are the slow ingest and its one-way delay. Only one ingest holds the predecessor's packets.
+class SlowIngestOverlapTest : public RepeatedOverlapTest,
+                              public testing::WithParamInterface<std::tuple<HostId, Duration>> {
+ protected:
+  SlowIngestOverlapTest() {
+    network_.filter = [filter = network_.filter](SentDatagram& datagram) {
+      const bool is_delivered = filter(datagram);
+      if (std::set{datagram.source, datagram.destination} ==
+          std::set{make_test_address(kStandby), make_test_address(std::get<0>(GetParam()))})
+        datagram.delay = std::get<1>(GetParam());
+      return is_delivered;
+    };
+    start_handover();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Ingests, SlowIngestOverlapTest,
+                         testing::Combine(testing::Values(kIngest0, kIngest1), testing::Values(15ms, 70ms)));
+
+TEST_P(SlowIngestOverlapTest, AnOverlapAirsOnce) {
+  encode_for(2s);
+  expect_whole_stream(620ms);
+}
+
+class LateIngestsOverlapTest : public SlowIngestOverlapTest {};
+INSTANTIATE_TEST_SUITE_P(Ingests, LateIngestsOverlapTest,
+                         testing::Combine(testing::Values(kIngest0, kIngest1), testing::Values(15ms)));
+
+TEST_P(LateIngestsOverlapTest, AnOverlapAirsOnceAfterTheNumberingTimeout) {
+  cut_off_successor_for(600ms);
+  encode_for(2s);
+  expect_whole_stream(620ms);
+}
+
+// The successor is queued until the predecessor's timeout, and so chooses its numbering before its acceptance.
+TEST_F(HandoverTest, ALaterCopyThatBeginsAfterAQueuedSuccessorsAcceptanceRepeatsNoPayload) {
+  spare_.encoder.latency_packets = 1s / kPacketInterval;
+  spare_.encoder.get_payload = [](uint64_t number) { return number >= 780 ? std::optional(number) : std::nullopt; };
+  encode_for(4s);
+  kill_publisher(main_);
+  encode_for(400ms);
+  start_publisher(spare_);
+  encode_for(3s);
+  expect_whole_stream(1020ms);
+}
+
+// The parameters are the ingest that fails with the predecessor, and the delay.
+class UnansweredProbeTest : public testing::WithParamInterface<std::tuple<HostId, Duration>>, public HandoverTest {
+ protected:
+  UnansweredProbeTest() : HandoverTest(std::get<1>(GetParam())) {}
+};
+INSTANTIATE_TEST_SUITE_P(Ingests, UnansweredProbeTest,
+                         testing::Combine(testing::Values(kIngest0, kIngest1), testing::Values(600ms, 1s, kDelay)));
+
+TEST_P(UnansweredProbeTest, TheProbeTimeoutCostsNoPacket) {
+  const HostId failed_ingest = std::get<0>(GetParam());
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(100ms);
+  cut_links_ = {{kMain, failed_ingest}, {kStandby, failed_ingest}, {kGateway, failed_ingest}};
+  start_publisher(spare_);
+  encode_for(2s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 800 + 400);
+}
+
+TEST_F(HandoverTest, ASuccessorDoesNotWaitForTheProbeResultOfAFailedIdleIngest) {
+  cut_links_ = {{kMain, kIngest0}, {kStandby, kIngest0}, {kGateway, kIngest0}};
+  encode_for(4s);
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(300ms);
+  EXPECT_EQ(spare_.saved_payloads.size(), 300ms / kPacketInterval);
 }
 
 TEST_F(HandoverTest, AFileThatIsPublishedTwiceIsNoLaterCopy) {
