@@ -1,12 +1,19 @@
-# Open: a partitioned standby retracts packets if its input returns before its network
+# A partitioned standby retracted packets if its input returned before its network
 
 **Found by** reading the fix of [bug-standby-dropout-retracts-packets.md](bug-standby-dropout-retracts-packets.md).
 
-**Symptom.** The standby and one ingest lose the encoder and the network. The input returns first, by more than the dropout's length or 1.25 s (half of the
-delay). Subscribers miss up to one delay of packets. The recording has them.
+**Symptom.** The standby and one ingest lost the encoder and the network. The input returned first, by more than the dropout's length or 1.25 s (half of the
+delay). Subscribers missed up to one delay of packets. The recording had them.
 
-**Cause.** The standby takes over at its ingest with a cut before the dropout. It sees the same as after a failure of the publisher and the gateways before a pause of the encoder.
+**Cause.** The standby took over at its ingest with a cut before the dropout. It sees the same as after a failure of the publisher and the gateways before a pause of the encoder.
 
-**Tried.** Waiting after the pause covers only a network that returns within that wait. The wait itself [lost packets](bug-crash-before-encoder-pause.md) after a real failure, so it was not extended.
+**Fix.** Only a gateway can tell the two apart, and nothing airs without one. Ingests now tell a standby whether they have a gateway. A standby whose copy of the
+stream paused when the active publisher fell silent waits until they have had one for 0.4 s. It records its input meanwhile.
 
-**Test.** `StandbyDropoutTest.RetractsNoPacketIfTheInputReturnsLongBeforeTheNetwork` is expected to fail.
+**Test.** `IsolatedStandbyTest`.
+
+**Cost.** If the publisher and all gateways fail at a pause of the encoder, the takeover comes 0.4 s after a gateway's return. After an outage of over a delay,
+subscribers then report most of it only as `signal_lost`, and the recording has it. `PublishReply` has one more byte.
+
+**Still open.** A standby with another stream takes over at its isolated ingest, because it cannot record while it waits.
+`StandbyTest.APartitionedStandbyWithAnotherStreamRetractsNoPacket` is expected to fail.

@@ -14,4 +14,4 @@ does not count directly after a pause. If the safe checkpoint lies in a pause of
 
 **Cost.** See [bug-crash-before-encoder-pause.md](bug-crash-before-encoder-pause.md).
 
-**Limit.** If the input returns before the network by more than that wait, the standby still takes over from before the pause. See [bug-partitioned-standby-retracts-packets.md](bug-partitioned-standby-retracts-packets.md).
+For an input that returns before the network by more than that wait, see [bug-partitioned-standby-retracts-packets.md](bug-partitioned-standby-retracts-packets.md).

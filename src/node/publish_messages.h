@@ -283,12 +283,14 @@ struct PublishReply {
   // An upper estimate of the predecessor's end from its last checkpoint, whose timestamp it has.
   std::optional<PredecessorEnd> estimated_end;
   LoopStatus predecessor_loop_status;  // The last one that the publisher of `predecessor` has sent.
+  bool has_gateway = false;  // For a standby: a gateway has sent a report of the feed within the standby timeout.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
           highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, estimated_end);
     if (predecessor) visit(predecessor_loop_status);
+    visit(has_gateway);
   }
 };
 

@@ -450,7 +450,7 @@ class Publisher::State final : public FeedProvider {
       standby_reply = reply;
       standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
                                  session->get_min_round_trip(), reply->view, reply->coverage,
-                                 reply->highest_term.number, session->get_connection_time()});
+                                 reply->highest_term.number, session->get_connection_time(), reply->has_gateway});
     }
     const Duration timeout = get_standby_timeout(stamper_.get_delay());
     if (standby_reply) {

@@ -158,6 +158,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
       reply.view = gate_.views_.get_view(now, request.feed);
       reply.highest_term = gate_.views_.get_highest_term(request.feed);
+      reply.has_gateway = gate_.views_.has_gateway(now, request.feed);
     }
     if (link) {
       // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.

@@ -67,6 +67,7 @@ void PublisherViews::FeedViews::restore_view(Instant now, PublisherView view) {
 
 void PublisherViews::record_report(Instant now, const std::string& gateway, const IngestReport& report) {
   FeedViews& views = feeds_[report.feed];
+  views.gateway_report_time = now;
   if (report.coverage) views.coverage.add_report(gateway, *report.coverage);
   if (report.ingest_name == host_.ingest_name) {
     if (report.needs_last_packet) views.restore_view(now, report.view);
@@ -110,6 +111,11 @@ PublisherView PublisherViews::get_view(Instant now, const std::string& feed) con
 Term PublisherViews::get_highest_term(const std::string& feed) const {
   const auto views = feeds_.find(feed);
   return views != feeds_.end() ? views->second.highest_term : Term{};
+}
+
+bool PublisherViews::has_gateway(Instant now, const std::string& feed) const {
+  const auto views = feeds_.find(feed);
+  return views != feeds_.end() && now - views->second.gateway_report_time < get_standby_timeout(delay_);
 }
 
 void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views, bool needs_last_packet) const {

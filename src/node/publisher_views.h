@@ -41,6 +41,8 @@ class PublisherViews {
   PublisherView get_view(Instant now, const std::string& feed) const;
   // Unlike the active publisher, it never expires.
   Term get_highest_term(const std::string& feed) const;
+  // As in PublishReply. Gateways return the reports of a feed with a standby even if they do not pull it.
+  bool has_gateway(Instant now, const std::string& feed) const;
   const SuccessionLog& get_succession(const std::string& feed) { return feeds_[feed].succession; }
   // Of the epoch that a standby would cut.
   std::optional<Coverage> find_coverage(const std::string& feed, const ActivePublisher& active) const;
@@ -61,6 +63,7 @@ class PublisherViews {
     GatewayCoverage coverage;
     Term highest_term;
     Instant report_time = kLongAgo;
+    Instant gateway_report_time = kLongAgo;
 
     // `view` is this ingest's own, from a gateway's IngestViewCache.
     void restore_view(Instant now, PublisherView view);

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinObservationTime = 600ms;
 // Ingests that have just started know of no publisher until it has redialled.
 constexpr Duration kRedialTimeout = 1500ms;
+// A gateway that has reconnected forwards a report of the active publisher's next slow request within this time.
+constexpr Duration kPeerReportTimeout = 400ms;
 // An input that has lost packets this recently is no better than the active publisher's.
 constexpr Duration kInputLossMemory = 2s;
 constexpr Duration kLeadMeasurementInterval = 500ms;
@@ -65,6 +67,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   round_trip_ = Duration::max();
   Duration queue_delay = Duration::max();
   uint64_t highest_term = 0;
+  bool has_gateway = false;
   for (const StandbyReply& reply : replies) {
     if (!is_timely(reply, timeout) || reply.request_time < request_time - timeout / 2) continue;
     round_trip_ = std::min(round_trip_, reply.round_trip);
@@ -77,7 +80,9 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     }
     view.merge(reply.view);
     highest_term = std::max(highest_term, reply.highest_term);
+    has_gateway |= reply.has_gateway;
   }
+  if (!has_gateway) isolation_time_ = request_time;
   // An ingest that has not answered the newest request has its reply in a queue, or has lost it.
   Duration max_queue_delay{};
   for (const StandbyReply& reply : replies)
@@ -121,6 +126,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     active_ = view.active;
     for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
   }
+  if (view_time_ - active_->heard_time < timeout) has_possible_dropout_ = false;
   measure_lag(view, is_new_term, delay);
 }
 
@@ -261,7 +267,7 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
       time ? std::max(*time - checkpoints_.back().time, Duration{}) : measure_input_lag(history);
   if (lag) input_lag_ = std::min(*lag, kMaxInputLag);
   if (lag && !active_->loop_status.is_looping) offset_before_loop_ = time ? *time - checkpoints_.back().time : *lag;
-  if (!is_active_stale_) has_same_stream_ = lag.has_value();
+  if (!is_active_stale_ && !has_possible_dropout_) has_same_stream_ = lag.has_value();
 }
 
 // A replay can merge two recordings of one stream, but would return both of two different streams.
@@ -376,9 +382,20 @@ bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& histor
   return pause.start_time >= active_->heard_time - timeout / 2 && is_recent(pause, redial_timeout);
 }
 
+// With another stream, the standby could not record its input during the wait for a gateway.
+void StandbyMonitor::detect_dropout(Instant now, const InputHistory& history, Duration delay) {
+  const Duration timeout = get_standby_timeout(delay);
+  if (!has_same_stream_ || active_->is_finished || view_time_ - active_->heard_time < timeout) return;
+  const InputPause pause = find_pause(now, history, active_->heard_time + timeout / 2);
+  has_possible_dropout_ |= pause.end_time - pause.start_time >= timeout / 2;
+}
+
 bool StandbyMonitor::defer_takeover(Instant now, const InputHistory& history, Duration delay,
                                     std::optional<Instant> missing_copy_time) {
-  if (!is_own_fault_likely(now, history, delay, missing_copy_time)) return false;
+  detect_dropout(now, history, delay);
+  // No packet could air without a gateway.
+  const bool awaits_gateway = has_possible_dropout_ && view_time_ < isolation_time_ + kPeerReportTimeout;
+  if (!awaits_gateway && !is_own_fault_likely(now, history, delay, missing_copy_time)) return false;
   // If the active publisher has failed after all, `history` has the only copy of the packets before the pause.
   needs_recording_ |= has_same_stream_ && view_time_ - active_->heard_time > delay;
   return true;

@@ -19,6 +19,7 @@ struct StandbyReply {
   std::optional<Coverage> coverage;
   uint64_t highest_term = 0;
   Instant connection_time = kLongAgo;
+  bool has_gateway = true;
 };
 
 struct Takeover {
@@ -84,7 +85,10 @@ class StandbyMonitor {
   // counts only for the first two timeouts of the silence.
   bool is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
                            std::optional<Instant> missing_copy_time) const;
-  // Returns is_own_fault_likely, and then starts the recording after a silence of `delay`.
+  // Sets `has_possible_dropout_`.
+  void detect_dropout(Instant now, const InputHistory& history, Duration delay);
+  // True if is_own_fault_likely, or if no gateway can tell whether the active publisher has aired a possible dropout.
+  // It then starts the recording after a silence of `delay`.
   bool defer_takeover(Instant now, const InputHistory& history, Duration delay,
                       std::optional<Instant> missing_copy_time);
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
@@ -120,6 +124,9 @@ class StandbyMonitor {
   // No view has named a publisher since `first_view_time_`. `active_` and the checkpoints are from before that.
   bool is_active_stale_ = false;
   bool has_same_stream_ = false;  // As the last publisher that was compared.
+  // This copy of the stream paused when the active publisher fell silent, and that one has not been heard since.
+  bool has_possible_dropout_ = false;
+  Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.
   bool needs_recording_ = false;
   Instant recording_end_time_ = kLongAgo;  // By then, this input has passed a restarted publisher's downtime.
   bool is_reserved_ = false;

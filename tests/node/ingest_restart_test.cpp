@@ -1,4 +1,6 @@
 // A publisher of a feed with a standby restarts together with both ingests.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -101,6 +103,23 @@ TEST_P(LongDowntimeTest, TheRestartedPublisherSavesAllItsInputIfTheStandbyHasDie
   restart_with_ingests(main_);
   EXPECT_EQ(main_.saved_payloads.size(), 4s / kPacketInterval);
   EXPECT_TRUE(are_payloads_ascending());
+}
+
+class DowntimeWithinDelayTest : public JointRestartTest {};
+INSTANTIATE_TEST_SUITE_P(DelaysAndDowntimes, DowntimeWithinDelayTest,
+                         testing::Values(std::pair{kDelay, 1900ms}, std::pair{kDelay, 2100ms}));
+
+TEST_P(DowntimeWithinDelayTest, ARunningPublisherMissesNoSlot) {
+  restart_with_ingests(standby_);
+  expect_whole_stream();
+}
+
+// An open bug: the standby first gives the active publisher the time to redial.
+TEST_P(DowntimeWithinDelayTest, ATakeoverMissesNoSlot) {
+  restart_with_ingests(main_);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size() + gap_packet_count_, (7100ms + GetParam().second) / kPacketInterval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_packet_count_, 0), "gap_packet_count_");
 }
 
 class StandbyRestartTest : public JointRestartTest {};

@@ -409,17 +409,6 @@ TEST_F(StandbyDropoutTest, ATakeoverKeepsThePacketsThatOnlyTheActivePublisherHad
   EXPECT_GE(releases_.at(find_takeover() - 1).payload, 845);
 }
 
-// An open bug: the standby cannot tell its dropout from a pause of the encoder, and cuts before it.
-TEST_F(StandbyDropoutTest, RetractsNoPacketIfTheInputReturnsLongBeforeTheNetwork) {
-  start_dropout(500ms);
-  cut_links_ = {{kStandby, kIngest0}, {kMain, kIngest1}, {kGateway, kIngest1}};
-  encode_for(1500ms);
-  cut_links_.clear();
-  encode_for(4s);
-  network_.run_for(kDelay + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1900), "releases_");
-}
-
 // The parameter is the duration of a pause that begins 100 ms after the active publisher's failure.
 class EncoderPauseTest : public StandbyTest, public testing::WithParamInterface<Duration> {
  protected:

@@ -1,0 +1,67 @@
+// A standby whose input pauses just when its ingest loses the active publisher and the gateway.
+#include <gtest/gtest-spi.h>
+
+#include "tests/node/venue_fixture.h"
+
+namespace feedrelay {
+namespace {
+
+// The parameters are the duration of the isolation, and the lag of the standby's copy.
+class IsolatedStandbyTest : public StandbyTest, public testing::WithParamInterface<std::tuple<Duration, Duration>> {
+ protected:
+  IsolatedStandbyTest() {
+    standby_.encoder.latency_packets = lag_ / kPacketInterval;
+    encode_for(4s);
+    cut_links_ = {{kStandby, kIngest0}, {kMain, kIngest1}, {kGateway, kIngest1}};
+  }
+  void encode_through_isolation() {
+    encode_for(std::get<0>(GetParam()));
+    cut_links_.clear();
+    encode_for(4s);
+    network_.run_for(kDelay + 1s);
+  }
+
+  const Duration lag_ = std::get<1>(GetParam());
+  const uint64_t payload_count_ = (8s + std::get<0>(GetParam())) / kPacketInterval;
+};
+INSTANTIATE_TEST_SUITE_P(DurationsAndLags, IsolatedStandbyTest,
+                         testing::Combine(testing::Values(1200ms, 1500ms, 3s, 9s), testing::Values(0ms, 300ms)));
+
+TEST_P(IsolatedStandbyTest, RetractsNoPacketIfTheInputReturnsLongBeforeTheNetwork) {
+  standby_.encoder.get_payload = [first = 800 - standby_.encoder.latency_packets](uint64_t number) {
+    return number >= first && number < first + 100 ? std::nullopt : std::optional(number);
+  };
+  encode_through_isolation();
+  EXPECT_EQ(standby_.acceptance_count, 0);
+  EXPECT_EQ(releases_.size(), payload_count_);
+  EXPECT_TRUE(are_payloads_ascending());
+}
+
+TEST_P(IsolatedStandbyTest, RecordsAllInputAndTakesOverIfTheActivePublisherHasDied) {
+  kill_publisher(main_);
+  network_.run_for(500ms);
+  encode_through_isolation();
+  const uint64_t expected_count = payload_count_ - standby_.encoder.latency_packets;
+  EXPECT_EQ(releases_.back().payload, expected_count - 1);
+  EXPECT_LE(releases_.at(find_takeover()).payload, expected_count - 4s / kPacketInterval);
+  EXPECT_TRUE(are_payloads_ascending());
+  standby_.saved_payloads.merge(main_.saved_payloads);
+  EXPECT_EQ(standby_.saved_payloads.size(), expected_count);
+}
+
+// An open bug: a standby with another stream takes over at its own ingest.
+TEST_F(StandbyTest, APartitionedStandbyWithAnotherStreamRetractsNoPacket) {
+  standby_.encoder.get_payload = [](uint64_t number) {
+    return number >= 800 && number < 900 ? std::nullopt : std::optional(1'000'000 + number);
+  };
+  encode_for(4s);
+  cut_links_ = {{kStandby, kIngest0}, {kMain, kIngest1}, {kGateway, kIngest1}};
+  encode_for(1500ms);
+  cut_links_.clear();
+  encode_for(4s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1900), "releases_");
+}
+
+}  // namespace
+}  // namespace feedrelay
