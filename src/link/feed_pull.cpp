@@ -142,6 +142,7 @@ std::optional<FeedRequest> FeedPull::apply_progress(Instant now, const FeedProgr
                                                     const LinkContext& link) {
   const bool is_first_answer = !is_answered_ && progress.pull_number == number_;
   is_answered_ |= is_first_answer;
+  is_feed_unknown_ = progress.is_feed_unknown();
   if (is_first_answer) checked_time_ = link.active_time;
   if (!is_live()) return is_renewing ? std::optional(build_request(now)) : std::nullopt;
   backlog_ = std::chrono::milliseconds(progress.backlog_ms);

@@ -30,6 +30,8 @@ class FeedPull {
   Feed& get_feed() const { return *feed_; }
   const Pull& get_pull() const { return pull_; }
   bool is_live() const { return pull_.mode == PullMode::kLive; }
+  // False also if the upstream's configuration lacks the feed. It then keeps its idle interval.
+  bool has_live_stream() const { return is_live() && !is_feed_unknown_; }
   // `number` is new on the link.
   void set_pull(Instant now, const Pull& pull, uint32_t number);
   // The link has a new connection, or none.
@@ -79,6 +81,7 @@ class FeedPull {
   Instant scan_start_time_ = kLongAgo;
   Sequence scan_end_ = 0;  // The reports since scan_start_time_ have listed the holes before it.
   bool is_answered_ = false;
+  bool is_feed_unknown_ = false;
 };
 
 }  // namespace feedrelay

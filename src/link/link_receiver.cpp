@@ -161,7 +161,7 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
 // answered the queries.
 bool LinkReceiver::is_idle() const {
   return pulls_.empty() || (progress_interval_ > get_failure_timeout(delay_) / 2 && !has_unanswered_pull() &&
-                            std::ranges::none_of(pulls_, &FeedPull::is_live));
+                            std::ranges::none_of(pulls_, &FeedPull::has_live_stream));
 }
 
 Duration LinkReceiver::get_keepalive_period() const {

@@ -146,6 +146,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
   requests_.unpermitted_request.reset();
   if (request.mode != PullMode::kLive && request.mode != PullMode::kQuery) {
     if (stream != streams_.end()) streams_.erase(stream);
+    requests_.unknown_feeds.erase(request.feed);
     return;
   }
   // A query moves no media, so it needs no admission.
@@ -158,7 +159,11 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
   }
   if (stream == streams_.end()) {
     FeedOutput* output = scheduler_.open_output(now, request.feed);
-    if (output == nullptr) return;
+    if (output == nullptr) {
+      needs_progress_ |= peer.is_node && requests_.add_unknown_feed(request);
+      return;
+    }
+    requests_.unknown_feeds.erase(request.feed);
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
   // Of the relays, the one that has added to the load most recently is the first to lack packets, and to move.
@@ -178,6 +183,7 @@ std::vector<FeedProgress> LinkSender::describe_streams(Instant now, LinkProgress
     entries.push_back(stream->describe_progress(now, now - progress.settle_time, reachable_slot,
                                                 scheduler_.get_policy().suppresses_reports));
   }
+  for (const auto& [feed, answer] : requests_.unknown_feeds) entries.push_back(answer);
   return entries;
 }
 

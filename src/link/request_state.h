@@ -1,6 +1,7 @@
 // What the sending end of a link remembers of its peer's reports.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -17,6 +18,20 @@ struct RequestState {
            now - train_time >= get_failure_timeout(stream.get_feed().get_parameters().delay) / 2;
   }
 
+  // `request` names a feed that this node's configuration lacks. Returns true if the peer needs a new answer.
+  bool add_unknown_feed(const FeedRequest& request) {
+    constexpr size_t kMaxUnknownFeedCount = 256;
+    const bool is_full = unknown_feeds.size() >= kMaxUnknownFeedCount && !unknown_feeds.contains(request.feed);
+    if (is_full || request.feed.size() > kMaxNameBytes) return false;
+    const FeedProgress previous = std::exchange(
+        unknown_feeds[request.feed],
+        {.feed = request.feed, .mode = request.mode, .pull_number = request.pull_number, .offer = {Offer::kNoSupply}});
+    return previous.mode != request.mode || previous.pull_number != request.pull_number;
+  }
+
+  // The answers to those requests, by feed. Without one, the peer would rate this node as an untested source with
+  // supply. The peer cancels each entry that it has no pull for, so none needs a timeout.
+  std::map<std::string, FeedProgress> unknown_feeds;
   std::string permitted_feed;
   // A claim and the pull that needs it arrive together, but the claim is decided on another worker.
   std::optional<FeedRequest> unpermitted_request;

@@ -224,6 +224,8 @@ struct FeedProgress {
   std::vector<EpochProgress> epochs;
   std::optional<HistoryPart> history;
 
+  // True if the sender's configuration lacks `feed`.
+  bool is_feed_unknown() const { return parameters.delay == 0s && offer.penalty == Offer::kNoSupply; }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(feed, parameters, pull_number, offer, heartbeat_margin_ms, backlog_ms, epochs);
