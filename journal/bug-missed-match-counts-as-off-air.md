@@ -25,16 +25,8 @@ packet and end into its offers. Archives of any region pass them to the gateways
 unless an ingest has had a publisher on air since.
 
 **Regression.** The independent check of the fixes (model-run) stopped the main publisher during an ingest outage. Its end reached the gateways, and 24 s of a match that its standby
-still received counted as off air. A publisher that has had a standby now omits its end from its offers, so that outage lasts until an ingest hears a publisher.
-That also applied long after the standby had left. The end is now offered if the ingests had reported no standby for longer than the timeout of unaired input (`UnairedEndTest`).
+still received counted as off air. [A later fix](bug-paired-end-during-ingest-outage.md) replaced the first remedy.
 
 **Limit.** A publisher that reaches no node at all cannot be told from one that is switched off. Only its own health shows that.
 
 **Tests.** `MatchStartTest`, `tests/e2e/test_match_start.py`, and a case in `alerts_test.yml`.
-
-**Still open,** both from the independent check of the fixes (model-run). Neither was attempted: the standby would have to offer its input and its end too.
-
-- Both publishers end in order during an ingest outage. Neither offers an end, so the feed stays `publisher_lost` after the ingest's restart, and the `venue` gap grows.
-  The fix of the regression caused this. `TwoPublishersThatEndDuringTheOutageOfferAnEnd` is expected to fail.
-- A standby that the ingests did not report before their outage, such as one that starts during it, is unknown to the main publisher, whose end then ends the feed. 13 s of a running match counted as off air.
-  `AStandbyThatStartsDuringTheOutagePreventsTheEndOfTheFeed` is expected to fail.

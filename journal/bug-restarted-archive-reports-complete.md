@@ -22,7 +22,11 @@ starts a copy of the files. Queries also wait for the first scan of the files; b
 **Regressions.** The independent check of the fixes (model-run) found two backups that failed a `--to` for which they had all records. One had stopped over 6 s after its gateways; it now fails
 only later periods, and those without an end. The other had outlasted one region; it now warns, like a running archive. `tests/e2e/test_record_files.py` has both.
 
-**Open.** An archive that stops together with its gateway, and restarts without it, only warns for a period without an end. `test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report` is expected to fail.
-`test_the_report_has_every_byte_after_all_nodes_have_restarted` demands success of an archive with the same inputs, so a fix needs the operator to say that the archive serves a backup.
+**Without `--to`.** That check also stopped an archive together with its gateway, ran a match elsewhere, and restarted the archive alone. `report` listed no client and exited with 0,
+because the archive took itself for a backup. Archives connect to each other without gateways, so one that reaches another now fails a period without an end
+(`test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report`).
+
+**No fix is possible** for an archive that reaches no node at all. Its files and its input are the same whether the others are stopped or unreachable, and release 0.2.0 documents exit status 0 for the first
+(`test_the_report_has_every_byte_after_all_nodes_have_restarted`). It warns, and `--to now` fails.
 
 **Cost.** A start reads the newest file once more, and one more for each day on which a region has been unreachable.

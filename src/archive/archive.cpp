@@ -187,7 +187,7 @@ class Archive::State {
       status.save_lag = std::max(status.save_lag, session.get_offer()->save_lag);
     }
     if (const auto input = context_->unaired_inputs.find(feed); input != context_->unaired_inputs.end())
-      status.unaired_input = input->second;
+      status.unaired_inputs = input->second;
     for (const StreamKey& stream : store.list_streams(feed)) {
       status.stored_packets += store.get_held(stream).count_members();
       if (status.is_replica) status.missing_packets += store.get_missing(stream).count_members();

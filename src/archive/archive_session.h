@@ -25,7 +25,7 @@ struct SessionContext {
   const LiveRecorder* recorder = nullptr;
   uint64_t served_packet_count = 0;
   uint64_t refused_request_count = 0;
-  std::map<std::string, OfferedInput> unaired_inputs{};  // By feed.
+  std::map<std::string, OfferedInputs> unaired_inputs{};  // By feed.
 };
 
 class ArchiveSession {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "archive/offered_inputs.h"
 #include "base/units.h"
-#include "feed/publication_state.h"
 
 namespace feedrelay {
 
@@ -26,20 +26,14 @@ struct SaverStatus {
   std::vector<Alarm> alarms;
 };
 
-struct OfferedInput {
-  UnairedInput input;
-  Instant send_time;  // By the publisher's clock, like the times of `input`.
-  Instant receive_time;
-};
-
 struct ArchivedFeedStatus {
   std::string name;
   bool is_replica = false;  // This archive is one of those that keep the feed.
   bool has_publisher = false;
   Duration save_lag{};  // The age of the oldest unsaved packet, as the publisher reports it.
   uint64_t stored_packets = 0;
-  uint64_t missing_packets = 0;                 // Known to exist, and still to be fetched.
-  std::optional<OfferedInput> unaired_input{};  // The last one, also after its publisher has left.
+  uint64_t missing_packets = 0;  // Known to exist, and still to be fetched.
+  OfferedInputs unaired_inputs{};
 };
 
 struct ArchivePeerStatus {

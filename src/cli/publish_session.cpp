@@ -21,6 +21,8 @@ constexpr Duration kMinSignalInterval = 100ms;
 constexpr Duration kSavingTimeout = 5s;
 // Then a pipe is read although the feed is not accepted. Its buffer of 1 MiB holds this much at 40 Mbit/s.
 constexpr Duration kAcceptanceTimeout = 200ms;
+// A publisher that reaches no ingest puts its end into two offers to the archives before it exits.
+constexpr Duration kEndOfferDuration = 600ms;
 constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kRejectionLogInterval = 5s;
 constexpr size_t kEthernetMtuBytes = 1500;
@@ -318,6 +320,9 @@ Instant PublishSession::check_drain(Instant now) {
   // An input that has ended before the acceptance can still meet its slots.
   const bool is_live = (was_accepted_ || !has_signal_arrived_) && !sample_.verdict.is_final_refusal();
   if (is_live && now < publisher_.get_drain_time()) return now + kDrainCheckInterval;
+  const std::optional<UnairedInput>& unaired = publication_->unaired_input;
+  if (saver_ && unaired && unaired->end_time && now < *unaired->end_time + kEndOfferDuration)
+    return now + kDrainCheckInterval;
   if (!std::exchange(is_publisher_closed_, true)) {
     publisher_.close();
     if (!was_accepted_ && sample_.published_packets == 0) loop_.stop();

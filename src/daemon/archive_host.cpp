@@ -12,9 +12,6 @@
 namespace feedrelay {
 namespace {
 
-// Outlasts the restart of a gateway.
-constexpr Duration kMaxUnairedInputAge = 1min;
-
 void write_archive_status(const ArchiveStatus& status, StatusReport& report) {
   const StatusSection section = report.get_root().add_section("archive");
   section.add_flag("caught_up", "Whether the archive has compared with its peers, and lacks no packet of its feeds.",
@@ -64,11 +61,11 @@ SaveLags collect_save_lags(const ArchiveStatus& status) {
 std::vector<PublisherStatus> list_unaired_publishers(Instant now, const ArchiveStatus& status) {
   std::vector<PublisherStatus> publishers;
   for (const ArchivedFeedStatus& feed : status.feeds) {
-    if (!feed.unaired_input || now - feed.unaired_input->receive_time > kMaxUnairedInputAge) continue;
-    const auto& [input, send_time, receive_time] = *feed.unaired_input;
-    PublisherActivity activity{input.run_id, input.first_packet_time, input.last_packet_time, input.end_time};
-    activity.convert_times(send_time, receive_time);
-    publishers.push_back({feed.name, input.end_time ? PublisherState::kStopped : PublisherState::kLost, activity});
+    for (const auto& [input, send_time, receive_time] : feed.unaired_inputs.list_offers(now)) {
+      PublisherActivity activity{input.run_id, input.first_packet_time, input.last_packet_time, input.end_time};
+      activity.convert_times(send_time, receive_time);
+      publishers.push_back({feed.name, input.end_time ? PublisherState::kStopped : PublisherState::kLost, activity});
+    }
   }
   return publishers;
 }
@@ -112,6 +109,8 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
                     },
                 .get_save_lags = [&] { return collect_save_lags(*sampler.get_latest()); },
                 .list_publishers = [&](Instant now) { return list_unaired_publishers(now, *sampler.get_latest()); },
+                .has_archive_peer =
+                    [&] { return std::ranges::any_of(sampler.get_latest()->peers, &ArchivePeerStatus::is_connected); },
                 .on_reload =
                     [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {
                       loop.post([&archive, config](Instant now) { archive.set_config(now, config); });

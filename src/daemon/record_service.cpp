@@ -123,8 +123,10 @@ RecordCoverage RecordService::find_coverage(const RecordQuery& query) {
   if (is_isolated()) coverage.received_time = std::min(covered_time, synchronized_time_ - kMaxCheckpointInterval);
   // One silent region may be down. If most are silent, this one is cut off, and they go on recording.
   const WallTime median_time = covered_times_.empty() ? covered_time : covered_times_[covered_times_.size() / 2];
-  // A period without an end ends where the backup does. The times of a query are rounded up to seconds.
-  const WallTime required_time = (query.to < kOngoing || has_stopped_isolated_ ? query.to : query.from) - 1s;
+  // A period without an end ends where the backup does, unless other nodes may have later records.
+  const bool needs_whole_period = query.to < kOngoing || has_stopped_isolated_ || has_reached_archive_;
+  // The times of a query are rounded up to seconds.
+  const WallTime required_time = (needs_whole_period ? query.to : query.from) - 1s;
   if (is_serving_backup_ ? required_time > median_time
                          : is_isolated() && query.to + kMaxCheckpointInterval >= synchronized_time_) {
     coverage.pending_source = "a gateway";
@@ -222,6 +224,8 @@ void RecordService::write_changes(const NetworkConfig& config, FileCopier& copie
   written_change_ = last_change;
   lock.lock();
   if (interruption_start) resume_time_ = now;
+  if (written && coverage_tracker_.is_downtime_covered(config, resume_time_, kMinCopiedOutage))
+    copier.note_downtime_covered();
   disk_problem_ = written ? "" : "delivery records are not saved: " + written.error().message;
 }
 
@@ -238,20 +242,10 @@ void RecordService::write_status(StatusReport& report) {
   if (!pending_source_.empty()) report.add_problem(describe_pending_copy(pending_source_));
 }
 
-RecordReader RecordService::create_reader(const RecordQuery& query) {
-  if (!files_) return {{}, query};
-  RecordReader reader = files_->create_reader(query);
-  const std::vector<std::string> names = files_->list_file_names().value_or(std::vector<std::string>{});
-  const std::lock_guard lock(mutex_);
-  // No peer repairs a backup, and its coverage ends with the last records that it can read.
-  if (is_serving_backup_ && !names.empty()) reader.allow_trailing_zeros(names.back());
-  return reader;
-}
-
 Result<std::vector<Record>> RecordService::select_records(const RecordQuery& query) {
   Ledger merged;
   if (files_) {
-    RecordReader reader = create_reader(query);
+    RecordReader reader = files_->create_reader(query);
     if (!merge_records(reader, merged, RecordKeeper::kMaxRecordCount)) {
       return make_error("the period has more than {} records; select a shorter one, or use feedrelay report",
                         RecordKeeper::kMaxRecordCount);
@@ -272,7 +266,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 // The files, then the ledger, and last the text of a read error or the trailer of the coverage.
 BodyReader RecordService::encode_records(const RecordQuery& query) {
   const RecordCoverage coverage = find_coverage(query);
-  const auto reader = std::make_shared<RecordReader>(create_reader(query));
+  const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
   const std::string trailer = format_coverage_trailer(coverage);
   return [this, query, reader, trailer, offset = uint64_t{0}, last_key = std::optional<RecordKey>(),
           has_ended = false]() mutable -> std::optional<Buffer> {

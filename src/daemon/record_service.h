@@ -30,6 +30,8 @@ class RecordService {
              const Credentials& credentials);
   void set_config(std::shared_ptr<const NetworkConfig> config);
   void receive_message(const std::string& peer, Bytes message);
+  // This archive is connected to another, so it is a part of a running network, and no lone backup.
+  void note_archive_contact() { has_reached_archive_ = true; }
 
   DeliveryView create_view();
   // Adds a gateway's counts of subscriptions, and an archive's failure to write or its lack of past days.
@@ -47,7 +49,6 @@ class RecordService {
   void load_records();
   void record_read_error(const RecordReader& reader);
   void run_writer(const std::stop_token& stop);
-  RecordReader create_reader(const RecordQuery& query);
   void write_changes(const NetworkConfig& config, FileCopier& copier);
 
   std::string node_name_;
@@ -72,6 +73,7 @@ class RecordService {
   std::string damaged_file_name_;  // For the writer to repair.
   std::string read_error_;         // The last one that was logged.
   std::mutex report_mutex_;        // Only one /report at a time holds its records in memory.
+  std::atomic<bool> has_reached_archive_ = false;
   std::optional<Timer> review_timer_;
   std::optional<RecordFiles> files_;
   uint64_t written_change_ = 0;       // Of the writer's thread.

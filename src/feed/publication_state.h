@@ -50,10 +50,11 @@ struct UnairedInput {
   Instant first_packet_time;
   Instant last_packet_time;
   std::optional<Instant> end_time;  // When the publisher declared the feed off air.
+  bool is_standby = false;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, first_packet_time, last_packet_time, end_time);
+    visit(run_id, first_packet_time, last_packet_time, end_time, is_standby);
   }
 };
 

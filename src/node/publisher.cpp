@@ -14,6 +14,7 @@
 #include "node/publisher_session.h"
 #include "node/standby_monitor.h"
 #include "node/tentative_input.h"
+#include "node/unaired_input_tracker.h"
 
 namespace feedrelay {
 namespace {
@@ -69,7 +70,11 @@ class Publisher::State final : public FeedProvider {
     } else {
       history_.clear();
     }
-    if (!standby_) request_.activity.note_packets(input.arrival_time, now);
+    if (standby_) {
+      unaired_input_.note_standby_packet(now, input.arrival_time);
+    } else {
+      request_.activity.note_packets(input.arrival_time, now);
+    }
     if (!is_stamping()) return std::nullopt;
     return stamper_.stamp_input(now, input, *fingerprint, is_accepted_ && !request_.is_replaced);
   }
@@ -236,21 +241,12 @@ class Publisher::State final : public FeedProvider {
     if (round_trip != Duration::max()) request_.round_trip = round_trip;
   }
 
-  // After this timeout, packets miss their slots, and only the archives can tell that the feed is not off air.
   void update_unaired_input(Instant now) {
-    const Duration timeout = std::max(kUnreachableTimeout, stamper_.get_delay());
-    const PublisherActivity& activity = request_.activity;
     std::optional<UnairedInput>& input = stamper_.get_publication().unaired_input;
-    const bool is_overdue = activity.first_packet_time && activity.last_packet_time &&
-                            now - std::max(request_.acceptance_time, *activity.first_packet_time) > timeout;
-    const bool is_refused = verdict_ && verdict_->is_final_refusal();
-    if (!is_overdue || is_refused || standby_) return input.reset();
-    // Without an acceptance there is no term, whose ID would name the run.
-    const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(environment_.seed);
-    input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, activity.end_time};
-    // Its standby may continue the feed, which only an ingest can tell.
-    const bool has_standby_left = request_.acceptance_time > standby_report_time_ + timeout;
-    if (is_paired_ && !has_standby_left) input->end_time.reset();
+    if (verdict_ && verdict_->is_final_refusal()) return input.reset();
+    // After this timeout, packets miss their slots.
+    const Duration timeout = std::max(kUnreachableTimeout, stamper_.get_delay());
+    unaired_input_.update_input(now, timeout, request_, standby_.has_value(), input);
   }
 
   void start_term(Instant now, uint64_t number) {
@@ -444,10 +440,10 @@ class Publisher::State final : public FeedProvider {
       }
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
-      if (reply->view.has_standby) standby_report_time_ = std::max(standby_report_time_, session->get_reply_time());
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
+      unaired_input_.note_standby_reply(session->get_reply_time(), reply->view);
       standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
                                  session->get_min_round_trip(), reply->view, reply->coverage,
                                  reply->highest_term.number, session->get_connection_time(), reply->has_gateway});
@@ -646,10 +642,10 @@ class Publisher::State final : public FeedProvider {
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
-  bool awaits_handover_ = false;            // The epoch is empty until the input is known to have passed it.
-  Instant replacement_end_time_ = kNever;   // Until then, a replaced epoch is repaired.
-  bool is_paired_ = options_.is_standby;    // The feed has had a standby.
-  Instant standby_report_time_ = kLongAgo;  // Of the last reply with `has_standby`.
+  bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
+  Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
+  bool is_paired_ = options_.is_standby;   // The feed has had a standby.
+  UnairedInputTracker unaired_input_{environment_.seed};
   InputHistory history_;
   TentativeInput tentative_{options_, random_};
   std::optional<CopyDetector> copy_detector_;  // Until the first packet airs.

@@ -14,7 +14,13 @@ void CoverageTracker::read_files(const RecordFiles& files, const NetworkConfig& 
   const std::vector<std::string> names = files.list_file_names().value_or(std::vector<std::string>{});
   for (auto name = names.rbegin(); name != names.rend(); ++name) {
     RecordReader reader({files.get_directory() / *name}, {});
-    while (const std::optional<std::vector<Record>> records = reader.read_part()) add_records(*records, {});
+    while (const std::optional<std::vector<Record>> records = reader.read_part()) {
+      add_records(*records, {});
+      for (const Record& record : *records) {
+        if (record.event == EventKind::kRegionActive && record.get_end() == activity_ends_.at(record.subject))
+          stored_activities_[record.subject] = {record.series, record.get_end(), record.get_end()};
+      }
+    }
     const auto needs_earlier_file = [&](const NodeConfig& node) {
       const auto start = unreachable_starts_.find(node.region);
       // An activity that was open at midnight is in the previous day's file.
@@ -38,6 +44,9 @@ std::optional<WallTime> CoverageTracker::add_records(std::span<const Record> rec
       if (record.start > end && now - end > kMaxReplicatedAge)
         interruption_start = std::min(interruption_start.value_or(end), end);
       end = std::max(end, record.get_end());
+      const auto stored = stored_activities_.find(record.subject);
+      if (stored != stored_activities_.end() && stored->second.series == record.series)
+        stored->second.end = std::max(stored->second.end, record.get_end());
     }
   }
   return interruption_start;
@@ -55,6 +64,16 @@ std::vector<WallTime> CoverageTracker::list_covered_times(const NetworkConfig& c
   if (last_record_end_ && (activity_ends_.empty() || covered_times.empty())) return {*last_record_end_};
   std::ranges::sort(covered_times);
   return covered_times;
+}
+
+bool CoverageTracker::is_downtime_covered(const NetworkConfig& config, WallTime start_time,
+                                          Duration max_downtime) const {
+  return std::ranges::all_of(config.nodes, [&](const NodeConfig& node) {
+    if (node.role != Role::kGateway) return true;
+    const auto stored = stored_activities_.find(node.region);
+    return stored != stored_activities_.end() && start_time - stored->second.stored_end <= max_downtime &&
+           stored->second.end > std::max(start_time, stored->second.stored_end);
+  });
 }
 
 }  // namespace feedrelay

@@ -21,8 +21,19 @@ class CoverageTracker {
   std::optional<WallTime> add_records(std::span<const Record> records, WallTime now);
   // In ascending order: the time up to which each known region's records are here. Empty if there is no record.
   std::vector<WallTime> list_covered_times(const NetworkConfig& config) const;
+  // True if each region's leader has recorded without interruption from its last stored activity, which was at most
+  // `max_downtime` before `start_time`, until after `start_time`. It then holds all records of that downtime.
+  bool is_downtime_covered(const NetworkConfig& config, WallTime start_time, Duration max_downtime) const;
 
  private:
+  // The series of a region's last activity in the files.
+  struct StoredActivity {
+    SeriesKey series;
+    WallTime stored_end;
+    WallTime end;
+  };
+
+  std::map<std::string, StoredActivity> stored_activities_;  // By region.
   std::optional<WallTime> last_record_end_;
   std::map<std::string, WallTime> activity_ends_;       // By region.
   std::map<std::string, WallTime> unreachable_starts_;  // By region: of its first EventKind::kRegionUnreachable.

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "admin/text_file.h"
+#include "records/record_keeper.h"
 
 namespace feedrelay {
 namespace {
@@ -32,6 +33,7 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
     : files_(files),
       archive_name_(std::move(archive_name)),
       first_current_name_(format_record_file_name(now)),
+      copy_time_(now),
       random_(seed),
       send_(std::move(send)) {
   load_progress();
@@ -53,6 +55,9 @@ void FileCopier::set_isolated(bool is_isolated) {
 
 void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTime now) {
   first_current_name_ = format_record_file_name(now);
+  copy_time_ = now;
+  has_later_copy_ = true;
+  std::erase_if(intact_names_, [this](const std::string& name) { return !damaged_names_.contains(name); });
   add_sources(config, start);
 }
 
@@ -75,13 +80,17 @@ void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time
 }
 
 void FileCopier::repair_file(const NetworkConfig& config, const std::string& name) {
-  if (damaged_names_.insert(name).second) start_copy(config, name);
+  if (!damaged_names_.insert(name).second) return;
+  has_later_copy_ = true;
+  intact_names_.erase(name);
+  start_copy(config, name);
 }
 
 void FileCopier::finish_repairs() {
   std::erase_if(damaged_names_, [this](const std::string& name) {
     if (std::ranges::any_of(sources_, [&](const auto& entry) { return entry.second.file_name <= name; })) return false;
-    const Result<> removed = files_.remove_damage(name);
+    const Result<> marked = intact_names_.contains(name) ? Result<>{} : files_.create_loss_marker(name);
+    const Result<> removed = marked.and_then([&] { return files_.remove_damage(name); });
     spdlog::warn("the damaged file {} has got the records of all other archives{}", name,
                  removed ? "" : "; " + removed.error().message);
     return true;
@@ -89,6 +98,7 @@ void FileCopier::finish_repairs() {
 }
 
 void FileCopier::start_copy(const NetworkConfig& config, const std::string& first_name) {
+  is_full_copy_ |= std::min(first_name, find_first_pending_name()) == kFirstFileName;
   bool has_changed = false;
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kArchive || node.name == archive_name_) continue;
@@ -128,6 +138,7 @@ Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
   if (std::erase_if(sources_, [&](const auto& entry) { return config.find_node(entry.first) == nullptr; }) > 0)
     save_progress();
   finish_repairs();
+  is_full_copy_ &= !sources_.empty();
   Instant deadline = kNever;
   for (auto& [archive, source] : sources_) {
     if (now >= source.request_time) {
@@ -173,13 +184,23 @@ void FileCopier::receive_envelope(Instant now, const ArchiveEnvelope& envelope) 
   }
 }
 
-void FileCopier::log_read_error(const std::string& name) {
-  const Error error = make_file_error("read", files_.get_directory() / name).value();
-  if (std::exchange(unreadable_name_, name) != name)
+void FileCopier::report_read_error(const ArchiveEnvelope& envelope, const FilePart& part) {
+  const Error error = make_file_error("read", files_.get_directory() / part.file_name).value();
+  if (std::exchange(unreadable_name_, part.file_name) != part.file_name)
     spdlog::error("{}; other archives wait for its delivery records until it is readable or removed", error.message);
+  const FilePart reply{.request_number = part.request_number,
+                       .file_name = part.file_name,
+                       .is_last = true,
+                       .state = FileState::kUnreadable};
+  send_({archive_name_, envelope.source, envelope.route, encode_message(reply)});
 }
 
-// After a read error, the answer has no last part, so the request is repeated.
+FileState FileCopier::get_file_state(const std::string& name) const {
+  if (files_.has_loss_marker(name)) return FileState::kHasLossMarker;
+  const bool is_copying = is_full_copy_ && find_first_pending_name() <= name && !intact_names_.contains(name);
+  return is_copying ? FileState::kCopying : FileState::kComplete;
+}
+
 void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request) {
   Result<std::vector<std::string>> names = files_.list_file_names();
   if (!names) return;
@@ -190,8 +211,9 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
   std::optional<FileDescriptor> file;
   if (const auto name = std::ranges::lower_bound(*names, request.file_name); name != names->end()) {
     part.file_name = *name;
+    part.state = get_file_state(*name);
     file.emplace(::open((files_.get_directory() / *name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    if (file->get() < 0 && errno != ENOENT) return log_read_error(*name);
+    if (file->get() < 0 && errno != ENOENT) return report_read_error(envelope, part);
     if (struct stat status{}; ::fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode)) {
       part.file_version = status.st_ino;
       part.file_size = static_cast<uint64_t>(status.st_size);
@@ -202,7 +224,7 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
     part.bytes.assign(std::min<uint64_t>(FilePart::kMaxBytes, part.file_size - part.offset), 0);
     if (!part.bytes.empty() && ::pread(file->get(), part.bytes.data(), part.bytes.size(),
                                        static_cast<off_t>(part.offset)) != std::ssize(part.bytes))
-      return log_read_error(part.file_name);
+      return report_read_error(envelope, part);
     part.is_last = count == kPartsPerRequest || part.offset + part.bytes.size() == part.file_size;
     send_({archive_name_, envelope.source, envelope.route, encode_message(part)});
   }
@@ -218,6 +240,13 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
     sources_.erase(position);
     return save_progress();
   }
+  if (part.state == FileState::kUnreadable) {
+    // The request is repeated after its timeout.
+    if (!is_downtime_covered_ || !was_complete_at_start_ || has_later_copy_ || is_full_copy_) return;
+    source.file_name = part.file_name;
+    source.is_request_pending = false;
+    return request_next_file(source);
+  }
   if (part.file_name != source.file_name || part.file_version != source.file_version) {
     source.file_name = part.file_name;
     source.file_version = part.file_version;
@@ -228,20 +257,25 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   source.is_request_pending = false;
   source.request_time = now + kMinRequestInterval;
   if (source.bytes.size() < part.file_size) return;
-  if (const Result<> stored = store_file(source); !stored) {
+  if (const Result<> stored = store_file(source, part.state); !stored) {
     spdlog::warn("cannot store the delivery records of {}: {}", archive, stored.error().message);
     source.request_time = now + kStoreRetryInterval;
     return;
   }
+  request_next_file(source);
+}
+
+void FileCopier::request_next_file(Source& source) {
   source.bytes = Buffer();
   source.file_name += kNextFileSuffix;
   save_progress();
 }
 
 // Appends the records that this archive's file of that day lacks.
-Result<> FileCopier::store_file(const Source& source) {
+Result<> FileCopier::store_file(const Source& source, FileState state) {
+  const std::string name = fs::path(source.file_name).filename();
   Ledger ledger;
-  RecordReader reader({files_.get_directory() / fs::path(source.file_name).filename()}, {});
+  RecordReader reader({files_.get_directory() / name}, {});
   merge_records(reader, ledger);
   const uint64_t last_own_change = ledger.get_last_change();
   decode_records(source.bytes, {}, ledger);
@@ -250,7 +284,21 @@ Result<> FileCopier::store_file(const Source& source) {
     records.push_back(record);
     return true;
   });
-  return files_.append_records(records);
+  const bool has_loss = state == FileState::kHasLossMarker || has_damaged_frames(source.bytes);
+  // An old disk gets the recent records from the gateways.
+  const auto needs_source = [this](const Record& record) {
+    return is_full_copy_ || record.get_end() < copy_time_ - RecordKeeper::kMaxRecordAge;
+  };
+  if (has_loss && !intact_names_.contains(name) && parse_record_file_name(name) &&
+      (last_own_change == 0 || std::ranges::any_of(records, needs_source))) {
+    if (Result<> marked = files_.create_loss_marker(name); !marked) return marked;
+  }
+  Result<> appended = files_.append_records(records);
+  if (appended && !has_loss && state == FileState::kComplete && !source.bytes.empty()) {
+    intact_names_.insert(name);
+    files_.remove_loss_marker(name);
+  }
+  return appended;
 }
 
 }  // namespace feedrelay

@@ -28,8 +28,12 @@ class FileCopier {
   Instant poll(Instant now, const NetworkConfig& config);
   // No gateway has answered from `start` to `now`, so the files of that time are to be copied.
   void add_outage(const NetworkConfig& config, WallTime start, WallTime now);
-  // Copies the files from `name` on, and then removes the damage from that one.
+  // Copies the files from `name` on, and then removes the damage from that one. It gets a loss marker unless a copy of
+  // it was intact.
   void repair_file(const NetworkConfig& config, const std::string& name);
+  // The gateways have supplied all records of the downtime before this start. If no other copy is due, a file that its
+  // source cannot read is then skipped.
+  void note_downtime_covered() { is_downtime_covered_ = true; }
   // An archive that may have files which are still to be copied, or an empty string.
   std::string find_pending_source() const;
   // No file with an earlier name is still to be copied.
@@ -59,9 +63,11 @@ class FileCopier {
   void load_progress();
   void save_progress() const;
   void send_file_parts(const ArchiveEnvelope& envelope, const FileRequest& request);
-  void log_read_error(const std::string& name);
+  void report_read_error(const ArchiveEnvelope& envelope, const FilePart& part);
   void receive_file_part(Instant now, const std::string& archive, const FilePart& part);
-  Result<> store_file(const Source& source);
+  FileState get_file_state(const std::string& name) const;
+  Result<> store_file(const Source& source, FileState state);
+  void request_next_file(Source& source);
 
   RecordFiles& files_;
   std::string archive_name_;
@@ -70,11 +76,16 @@ class FileCopier {
   bool is_isolated_ = false;
   bool was_complete_at_start_ = false;
   bool had_current_file_ = false;  // At its start.
+  bool is_downtime_covered_ = false;
+  bool has_later_copy_ = false;  // An outage or a repair has started one.
+  bool is_full_copy_ = false;    // All files are being copied, as to a new disk.
+  WallTime copy_time_;           // Of the start, or the end of the last outage.
   Random random_;
   SendFunction send_;
   std::map<std::string, Source> sources_;  // By archive.
   std::set<std::string> damaged_names_;
-  std::string unreadable_name_;  // The last one that was logged.
+  std::set<std::string> intact_names_;  // An intact copy has been stored, since the last outage or damage.
+  std::string unreadable_name_;         // The last one that was logged.
 };
 
 }  // namespace feedrelay

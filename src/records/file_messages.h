@@ -35,10 +35,18 @@ struct FileRequest {
   }
 };
 
+// What an archive knows of its file without decoding it.
+enum class FileState : uint8_t {
+  kComplete,
+  kCopying,  // Its disk is new, and has yet to get this file from the others.
+  kHasLossMarker,
+  kUnreadable,  // The part has no bytes.
+};
+
 struct FilePart {
   static constexpr uint8_t kType = kFirstRecordMessageType + 8;
   // Leaves room for the other fields, and for those of the envelope.
-  static constexpr size_t kMaxBytes = kMaxMessageBytes - 3 * kMaxNameBytes - 64;
+  static constexpr size_t kMaxBytes = kMaxMessageBytes - 3 * kMaxNameBytes - 65;
   uint32_t request_number = 0;
   std::string file_name;      // Empty if no file follows.
   uint64_t file_version = 0;  // Changes when the file is rewritten.
@@ -46,10 +54,11 @@ struct FilePart {
   uint64_t offset = 0;
   bool is_last = false;  // Of this answer.
   Buffer bytes;
+  FileState state = FileState::kComplete;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(request_number, file_name, file_version, file_size, offset, is_last, bytes);
+    visit(request_number, file_name, file_version, file_size, offset, is_last, bytes, state);
   }
 };
 

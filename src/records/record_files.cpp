@@ -95,6 +95,26 @@ Result<> RecordFiles::compact_file(const fs::path& path, bool removes_damage) {
   return replace_text_file(path, {reinterpret_cast<const char*>(compacted.data()), compacted.size()});
 }
 
+// Only the markers of existing files are read.
+Result<> RecordFiles::create_loss_marker(const std::string& name) {
+  return create_directory_tree(directory_)
+      .and_then([&] { return replace_text_file(get_loss_marker_path(name), ""); })
+      .and_then([&] {
+        std::error_code error;
+        return fs::exists(directory_ / name, error) ? Result<>{} : create_text_file(directory_ / name, "");
+      });
+}
+
+void RecordFiles::remove_loss_marker(const std::string& name) {
+  std::error_code error;
+  fs::remove(get_loss_marker_path(name), error);
+}
+
+bool RecordFiles::has_loss_marker(const std::string& name) const {
+  std::error_code error;
+  return fs::exists(get_loss_marker_path(name), error);
+}
+
 RecordReader RecordFiles::create_reader(const RecordQuery& query) const {
   // A record is in the file of its start, and a frozen subscriber's can be long.
   const std::string first_name = format_record_file_name(query.from - 24h);
@@ -102,10 +122,16 @@ RecordReader RecordFiles::create_reader(const RecordQuery& query) const {
   const Result<std::vector<std::string>> names = list_file_names();
   if (!names) return {{}, query, names.error()};
   std::vector<fs::path> paths;
+  std::optional<Error> error;
   for (const std::string& name : *names) {
-    if (first_name <= name && name <= last_name) paths.push_back(directory_ / name);
+    if (name < first_name || last_name < name) continue;
+    paths.push_back(directory_ / name);
+    if (!has_loss_marker(name)) continue;
+    error =
+        Error{fmt::format("{} was damaged, and no archive has supplied an intact copy; remove {} to accept the loss",
+                          name, get_loss_marker_path(name).string())};
   }
-  return {std::move(paths), query};
+  return {std::move(paths), query, error};
 }
 
 Result<std::vector<std::string>> RecordFiles::list_file_names() const {

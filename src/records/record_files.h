@@ -32,13 +32,19 @@ class RecordFiles {
   Result<> append_records(std::span<const Record> records);
   // Rewrites the file without its damaged bytes. Call it on the thread of append_records.
   Result<> remove_damage(const std::string& name) { return compact_file(directory_ / name, true); }
-  // Callable from any thread.
+  // A loss marker states that the file `name` may lack records of which no intact copy is known. A reader of that file
+  // has an error. Call these on the thread of append_records.
+  Result<> create_loss_marker(const std::string& name);
+  void remove_loss_marker(const std::string& name);
+  // These are callable from any thread.
+  bool has_loss_marker(const std::string& name) const;
   RecordReader create_reader(const RecordQuery& query) const;
   // Sorted, and so by day.
   Result<std::vector<std::string>> list_file_names() const;
   const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
+  std::filesystem::path get_loss_marker_path(const std::string& name) const { return directory_ / (name + ".lost"); }
   Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records);
   Result<> compact_file(const std::filesystem::path& path, bool removes_damage);
 

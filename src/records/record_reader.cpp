@@ -40,7 +40,30 @@ struct FrameBody {
   }
 };
 
+// `bytes` are at `offset`, and begin with `damaged_size` invalid ones. `torn_frame_end` is the state between calls. The
+// records of a torn write are written again, or come from the gateways after a restart.
+bool exceeds_torn_frame(Bytes bytes, uint64_t offset, size_t damaged_size, std::optional<uint64_t>& torn_frame_end) {
+  if (damaged_size == 0) {
+    torn_frame_end.reset();
+    return false;
+  }
+  if (!torn_frame_end)
+    torn_frame_end = offset + kFrameHeaderBytes + find_frame_body_size(bytes, {kSalt, offset}).value_or(0);
+  return offset + damaged_size >= *torn_frame_end;
+}
+
 }  // namespace
+
+bool has_damaged_frames(Bytes bytes) {
+  std::optional<uint64_t> torn_frame_end;
+  for (size_t offset = 0; offset < bytes.size();) {
+    std::vector<Record> records;
+    const auto [size, damaged_size] = decode_record_frames(bytes.subspan(offset), offset, 1, {}, records);
+    if (exceeds_torn_frame(bytes.subspan(offset), offset, damaged_size, torn_frame_end)) return true;
+    offset += size;
+  }
+  return false;
+}
 
 Buffer encode_records(std::span<const Record> records, uint64_t offset) {
   Buffer bytes;
@@ -97,22 +120,10 @@ std::optional<std::vector<Record>> RecordReader::read_part() {
   return records;
 }
 
-// True if `bytes`, which are at `offset_`, end the file of allow_trailing_zeros, and are zero after `frame_size`.
-bool RecordReader::has_allowed_zeros(Bytes bytes, size_t frame_size) const {
-  const std::filesystem::path& path = paths_[path_index_];
-  std::error_code error;
-  return path.filename() == zero_padded_name_ && offset_ + bytes.size() == std::filesystem::file_size(path, error) &&
-         std::ranges::all_of(bytes.subspan(std::min(frame_size, bytes.size())), [](uint8_t byte) { return byte == 0; });
-}
-
-// `bytes` are at `offset_`. The records of a torn write are written again, or come from the gateways after a restart.
+// `bytes` are at `offset_`.
 void RecordReader::check_damage(Bytes bytes, size_t damaged_size) {
-  if (damaged_size == 0) return torn_frame_end_.reset();
-  if (!torn_frame_end_) {
-    const size_t frame_size = kFrameHeaderBytes + find_frame_body_size(bytes, {kSalt, offset_}).value_or(0);
-    torn_frame_end_ = offset_ + (has_allowed_zeros(bytes, frame_size) ? bytes.size() + 1 : frame_size);
-  }
-  if (error_ || offset_ + damaged_size < *torn_frame_end_) return;
+  if (!exceeds_torn_frame(bytes, offset_, damaged_size, torn_frame_end_)) return;
+  if (has_read_error_ || !damaged_file_name_.empty()) return;
   damaged_file_name_ = paths_[path_index_].filename();
   error_ = Error{fmt::format("{} is damaged at offset {}", paths_[path_index_].string(), offset_)};
 }

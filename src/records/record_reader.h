@@ -15,6 +15,8 @@ namespace feedrelay {
 // `bytes`, which are at `offset` of their file. Returns the number of bytes consumed, and of damaged ones among them.
 std::pair<size_t, size_t> decode_record_frames(Bytes bytes, uint64_t offset, size_t scan_size, const RecordQuery& query,
                                                std::vector<Record>& records);
+// Whether the contents of a file have damage other than a torn write.
+bool has_damaged_frames(Bytes bytes);
 // `offset` is that of the result in its file. Without records, the result is empty.
 Buffer encode_records(std::span<const Record> records, uint64_t offset = 0);
 
@@ -24,8 +26,6 @@ class RecordReader {
   RecordReader(std::vector<std::filesystem::path> paths, RecordQuery query, std::optional<Error> error = {})
       : paths_(std::move(paths)), query_(std::move(query)), error_(std::move(error)) {}
 
-  // Zeros at the end of the file `name`, as a power loss leaves them, then count as a torn write.
-  void allow_trailing_zeros(std::string name) { zero_padded_name_ = std::move(name); }
   // Every stored version of the matching records in the next part, which may have none. Null after the last part.
   std::optional<std::vector<Record>> read_part();
   // The first failure to open or read a file, or damage. Records may then be missing.
@@ -36,7 +36,6 @@ class RecordReader {
 
  private:
   Buffer read_bytes(size_t size);
-  bool has_allowed_zeros(Bytes bytes, size_t frame_size) const;
   void check_damage(Bytes bytes, size_t damaged_size);
   void record_error(std::string_view operation);
 
@@ -49,7 +48,6 @@ class RecordReader {
   uint64_t offset_ = 0;
   std::optional<uint64_t> torn_frame_end_;  // The invalid bytes before `offset_` are a torn write if they end earlier.
   std::string damaged_file_name_;
-  std::string zero_padded_name_;
 };
 
 }  // namespace feedrelay

@@ -34,7 +34,9 @@ def test_a_publisher_that_reaches_only_the_archives_is_an_outage(network: LocalN
     wait_for_feed_state(network, "off_air")
 
 
-def test_a_publisher_with_a_standby_ends_no_feed_through_archives(network: LocalNetwork, live_feed: LiveFeed) -> None:
+def test_only_the_last_of_two_publishers_ends_a_feed_through_archives(
+    network: LocalNetwork, live_feed: LiveFeed
+) -> None:
     network.start_nodes()
     command = ["publish", "--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
     main_input = f"udp://{network.host}:{live_feed.input_port}"
@@ -44,6 +46,9 @@ def test_a_publisher_with_a_standby_ends_no_feed_through_archives(network: Local
     standby_input = f"udp://{network.host}:{STANDBY_PORT}"
     options = ["--standby", "--input", standby_input, "--spool-dir", network.directory / "spool"]
     network.start_process("standby", *command, *options)
+    standby_feed = LiveFeed(network, input_port=STANDBY_PORT)
+    standby_feed.stop_event = live_feed.stop_event
+    threading.Thread(target=standby_feed.send_packets, daemon=True).start()
     time.sleep(3)
     for name, node in network.get_nodes().items():
         if node["role"] == "ingest":
@@ -52,6 +57,8 @@ def test_a_publisher_with_a_standby_ends_no_feed_through_archives(network: Local
     network.stop_process("main")
     time.sleep(2)
     wait_for_feed_state(network, "venue_unreachable")
+    network.stop_process("standby")
+    wait_for_feed_state(network, "off_air")
 
 
 def test_a_gateway_exports_that_an_unrequested_feed_is_off_air(network: LocalNetwork) -> None:

@@ -9,7 +9,6 @@ import time
 from datetime import datetime
 from pathlib import Path
 
-import pytest
 from local_network import LocalNetwork, run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
@@ -111,7 +110,6 @@ def test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_unt
         network.stop_process("archive-west")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the archive is exempt like one that serves a backup")
 def test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report(network: LocalNetwork) -> None:
     network.start_nodes()
     wait_for_file_copy(network, "archive-west")
@@ -158,13 +156,29 @@ def test_a_backup_reports_the_time_after_one_region_has_stopped(network: LocalNe
     assert "only until" in run_feedrelay("report", "--config", network.config_path, "--to", end_time).stdout
 
 
-def test_only_the_newest_file_of_a_backup_may_end_with_zeros(network: LocalNetwork) -> None:
+def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) -> None:
     _, directory = start_archive_with_sample(network)
     newest_path = max(directory.glob("*.records"))
-    newest_path.write_bytes(newest_path.read_bytes() + bytes(200))
-    assert read_report(network)["gap_count"] > 0
-    shutil.copy(newest_path, directory / "2020-01-01.records")
+    contents = newest_path.read_bytes()
+    newest_path.write_bytes(contents[: len(contents) // 2].ljust(len(contents), b"\0"))
     read_report(network, expected_status=1)
+
+
+def test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_accepted(network: LocalNetwork) -> None:
+    source, directory = start_archive_with_sample(network)
+    path = max(directory.glob("*.records"))
+    path.write_bytes(bytes(512) + path.read_bytes()[512:])
+    network.start_nodes(*(name for name in network.get_nodes() if name != source))
+    archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    marker_paths = [network.directory / f"{name}.data" / "delivery" / f"{path.name}.lost" for name in archives]
+    assert network.fetch_admin_page(source, "/report") is None
+    wait_until(lambda: all(marker.exists() for marker in marker_paths), "each archive has a loss marker")
+    wait_until(lambda: not path.read_bytes().startswith(bytes(512)), "the source has rewritten its file")
+    wait_until(lambda: not any(network.directory.glob("*.data/delivery/pending-copies")), "all copies have ended")
+    read_report(network, expected_status=1)
+    for marker_path in marker_paths:
+        marker_path.unlink()
+    read_report(network)
 
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):

@@ -1,6 +1,4 @@
 // What an ingest knows of a real publisher after exits, cuts and restarts.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -87,6 +85,11 @@ class UnairedEndTest : public StandbyTest {
     cut_links_ = {{kMain, kIngest0}, {kMain, kIngest1}, {kStandby, kIngest0}, {kStandby, kIngest1}};
     encode_for(4s);
   }
+  void expect_standby_input_offered() {
+    const UnairedInput input = standby_.publication->unaired_input.value_or(UnairedInput{});
+    EXPECT_TRUE(input.is_standby && !input.end_time);
+    EXPECT_LT(network_.get_time() - input.last_packet_time, 200ms);
+  }
   static bool is_end_offered(const PublisherHost& host) {
     const std::optional<UnairedInput>& input = host.publication->unaired_input;
     return input && input->end_time;
@@ -102,33 +105,52 @@ TEST_F(UnairedEndTest, APublisherWhoseStandbyLeftBeforeTheOutageOffersItsEnd) {
   EXPECT_TRUE(is_end_offered(main_));
 }
 
-TEST_F(UnairedEndTest, APublisherWhoseStandbyLostTheIngestsShortlyBeforeItOffersNoEnd) {
+// OfferedInputsTest shows that the standby's later input postpones the other's end.
+TEST_F(UnairedEndTest, AStandbyThatLostTheIngestsFirstOffersItsInput) {
   start_standby();
   cut_off(kStandby);
   encode_for(2s);
   disconnect_ingests();
   finish_publisher(main_);
-  ASSERT_TRUE(main_.publication->unaired_input);
-  EXPECT_FALSE(is_end_offered(main_));
+  expect_standby_input_offered();
 }
 
-// Open bug: neither publisher knows that the other has ended.
 TEST_F(UnairedEndTest, TwoPublishersThatEndDuringTheOutageOfferAnEnd) {
   start_standby();
+  EXPECT_FALSE(standby_.publication->unaired_input);
   disconnect_ingests();
   finish_publisher(main_);
   finish_publisher(standby_);
   encode_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_end_offered(main_) || is_end_offered(standby_)), "is_end_offered");
+  EXPECT_TRUE(is_end_offered(main_) && is_end_offered(standby_));
 }
 
-// Open bug: only an ingest reports a standby, and a standby offers no input.
 TEST_F(UnairedEndTest, AStandbyThatStartsDuringTheOutagePreventsTheEndOfTheFeed) {
   disconnect_ingests();
   start_standby();
   finish_publisher(main_);
   encode_for(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_end_offered(main_) || standby_.publication->unaired_input), "is_end_offered");
+  expect_standby_input_offered();
+}
+
+TEST_F(UnairedEndTest, AStandbyOffersNothingOnceTheActivePublisherIsHeardAgain) {
+  start_standby();
+  disconnect_ingests();
+  cut_links_.clear();
+  encode_for(4s);
+  EXPECT_FALSE(main_.publication->unaired_input || standby_.publication->unaired_input);
+}
+
+TEST_F(UnairedEndTest, AStandbyWhoseInputEndedDuringTheOutageOffersItsLaterEnd) {
+  start_standby();
+  disconnect_ingests();
+  kill_publisher(main_);
+  encode_for(2s);
+  network_.run_for(10s);
+  cut_links_.clear();
+  network_.run_for(10s);
+  finish_publisher(standby_);
+  EXPECT_TRUE(is_end_offered(standby_));
 }
 
 }  // namespace

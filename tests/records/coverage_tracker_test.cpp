@@ -41,6 +41,20 @@ TEST_F(CoverageTrackerTest, CoverageEndsWithTheEarliestRegionOfTheConfiguration)
   EXPECT_EQ(tracker_.list_covered_times(config_), (std::vector{kNoon - 1h, kNoon}));
 }
 
+TEST_F(CoverageTrackerTest, ADowntimeIsCoveredOnlyIfItIsShortAndEveryLeaderHasOutlastedIt) {
+  std::vector stored{create_event(EventKind::kRegionActive, "a", kNoon),
+                     create_event(EventKind::kRegionActive, "b", kNoon)};
+  read_stored_records(stored);
+  for (Record& record : stored) record.duration += 20s;
+  tracker_.add_records(std::vector{stored[0]}, kNoon + 20s);
+  add_activity("b", kNoon + 20s);  // Of a restarted leader.
+  EXPECT_FALSE(tracker_.is_downtime_covered(config_, kNoon + 10s, 1min));
+  tracker_.add_records(stored, kNoon + 20s);
+  EXPECT_TRUE(tracker_.is_downtime_covered(config_, kNoon + 10s, 1min));
+  EXPECT_FALSE(tracker_.is_downtime_covered(config_, kNoon + 10s, 5s));
+  EXPECT_FALSE(tracker_.is_downtime_covered(config_, kNoon + 30s, 1min));
+}
+
 TEST_F(CoverageTrackerTest, OnlyAnInterruptionThatGatewaysMayHaveForgottenNeedsACopy) {
   EXPECT_EQ(add_activity("b", kNoon - 50h), std::nullopt);
   // As from a gateway whose clock is behind.

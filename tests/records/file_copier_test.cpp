@@ -68,6 +68,17 @@ class FileCopierTest : public testing::Test {
       for (const ArchiveEnvelope& envelope : std::exchange(envelopes_, {})) deliver_envelope(envelope);
     }
   }
+  void create_damaged_file(const std::string& archive, int day) {
+    for (uint64_t id = 0; id < 40; ++id) append_records(archive, day, id, 1);
+    const fs::path path = directory_ / archive / format_record_file_name(kNoon + day * 24h);
+    std::fstream(path).seekp(512) << std::string(512, '\0');
+  }
+  bool has_reader_error(const std::string& archive, const RecordQuery& query = {}) {
+    Ledger ledger;
+    RecordReader reader = archives_.at(archive)->files.create_reader(query);
+    merge_records(reader, ledger);
+    return reader.get_error().has_value();
+  }
   std::string find_pending_source() { return archives_.at("a")->copier.value().find_pending_source(); }
 
   fs::path directory_;
@@ -155,7 +166,6 @@ TEST_F(FileCopierTest, ACopyWaitsWhileItsSourceCannotReadAFile) {
   EXPECT_EQ(count_stored_versions("a"), 10);
 }
 
-// Open bug: the archive cannot tell whether the unreadable file has records of its downtime.
 TEST_F(FileCopierTest, ARestartedArchiveWithAllRecordsDoesNotWaitForAnUnreadableFile) {
   for (const char* name : {"a", "b"}) append_records(name, 0, 0, 10);
   const fs::path path = directory_ / "b" / format_record_file_name(kNoon);
@@ -163,17 +173,58 @@ TEST_F(FileCopierTest, ARestartedArchiveWithAllRecordsDoesNotWaitForAnUnreadable
   fs::create_symlink(path, path);
   for (const char* name : {"a", "b", "c"}) start_archive(name);
   run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_pending_source(), ""), "find_pending_source");
+  EXPECT_EQ(find_pending_source(), "b");
+  archives_.at("a")->copier.value().note_downtime_covered();
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "");
+  archives_.at("a")->copier.value().add_outage(config_, kNoon, kNoon + 1h);
+  run_for(10s);
+  EXPECT_EQ(find_pending_source(), "b");
 }
 
-// Open bug: a copy skips the damage in its source's file.
 TEST_F(FileCopierTest, ANewDiskIsIncompleteIfTheOnlyCopyOfAFileIsDamaged) {
-  for (uint64_t id = 0; id < 40; ++id) append_records("b", -3, id, 1);
-  std::fstream(directory_ / "b" / format_record_file_name(kNoon - 72h)).seekp(512) << std::string(512, '\0');
+  create_damaged_file("b", -3);
   for (const char* name : {"a", "b", "c"}) start_archive(name);
   run_for(10s);
   ASSERT_LT(count_stored_versions("a"), 40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_pending_source(), ""), "find_pending_source");
+  EXPECT_TRUE(has_reader_error("a"));
+  EXPECT_FALSE(has_reader_error("a", {kNoon}));
+  archives_.at("b")->copier.value().repair_file(config_, format_record_file_name(kNoon - 72h));
+  run_for(10s);
+  fs::remove_all(directory_ / "a");
+  start_archive("a");
+  run_for(10s);
+  for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(has_reader_error(name));
+}
+
+TEST_F(FileCopierTest, AnIntactCopyCompletesANewDiskBeforeOrAfterADamagedOne) {
+  for (const auto& [damaged, intact] : {std::pair{"b", "c"}, {"c", "b"}}) {
+    fs::remove_all(directory_);
+    create_damaged_file(damaged, -3);
+    append_records(intact, -3, 0, 40);
+    for (const char* name : {"a", "b", "c"}) start_archive(name);
+    run_for(10s);
+    EXPECT_EQ(count_stored_versions("a"), 40);
+    EXPECT_FALSE(has_reader_error("a") || has_reader_error(intact));
+  }
+}
+
+TEST_F(FileCopierTest, ARestartedArchiveDoesNotDependOnTheRecentRecordsOfADamagedFile) {
+  create_damaged_file("b", 0);
+  append_records("a", 0, 0, 39);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_FALSE(has_reader_error("a"));
+}
+
+TEST_F(FileCopierTest, AFileThatANewDiskHasYetToCopyRepairsNoDamagedOne) {
+  append_records("b", -5, 100, 20'000);
+  create_damaged_file("b", -1);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  append_records("a", -1, 39, 1);  // From a gateway.
+  archives_.at("b")->copier.value().repair_file(config_, format_record_file_name(kNoon - 24h));
+  run_for(30s);
+  EXPECT_TRUE(has_reader_error("a") && has_reader_error("b"));
 }
 
 TEST_F(FileCopierTest, ADamagedFileIsAnErrorUntilEveryArchiveHasSuppliedItsRecords) {

@@ -1,0 +1,16 @@
+# During an ingest outage, a feed with a standby ended too early or never
+
+**Found by** the independent check of the fixes (model-run). The first case was caused by [an earlier fix](bug-missed-match-counts-as-off-air.md).
+
+**Symptoms.** Both publishers exited in order, yet the feed stayed `publisher_lost`, and its `venue` gap grew. With a standby that started during the outage,
+the main publisher's exit made 13 s of a running match off air.
+
+**Cause.** A publisher guessed from its last replies whether a standby would continue the feed. A standby told the archives nothing.
+
+**Fix.** Every publisher that reaches no ingest offers its input and its end, and waits 0.6 s for that offer. The archive keeps one offer per run. It withholds an end
+while another run has continued the feed and not ended it.
+
+**Tests.** `UnairedEndTest`, `OfferedInputsTest`, `test_only_the_last_of_two_publishers_ends_a_feed_through_archives`. Two earlier tests demanded that a publisher with a standby
+offers no end. Their replacements demand that the standby's input prevents the end.
+
+**Limit.** A publisher that reaches no node cannot be told from one that is switched off, so the other one's exit ends the feed.

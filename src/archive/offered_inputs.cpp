@@ -1,0 +1,47 @@
+#include "archive/offered_inputs.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// Outlasts the restart of a gateway.
+constexpr Duration kMaxOfferAge = 1min;
+// Within this time of a publisher's end, another one has offered its later packets.
+constexpr Duration kHandoverTimeout = 1500ms;
+constexpr size_t kMaxRunCount = 4;
+
+// Converts `time` from the publisher's clock to the archive's.
+Instant convert_time(const OfferedInput& offer, Instant time) {
+  return offer.receive_time - std::clamp<Duration>(offer.send_time - time, 0s, 24h);
+}
+
+}  // namespace
+
+void OfferedInputs::add_offer(const OfferedInput& offer) {
+  std::erase_if(offers_, [&](const OfferedInput& other) { return other.input.run_id == offer.input.run_id; });
+  if (offers_.size() == kMaxRunCount) offers_.erase(offers_.begin());
+  offers_.push_back(offer);
+}
+
+std::vector<OfferedInput> OfferedInputs::list_offers(Instant now) const {
+  const auto is_continued_after = [&](Instant end_time) {
+    return std::ranges::any_of(offers_, [&](const OfferedInput& other) {
+      // A standby takes over only with input, but an active publisher also continues while its encoder is silent.
+      const Instant active_time =
+          other.input.is_standby ? convert_time(other, other.input.last_packet_time) : other.receive_time;
+      const bool is_offer_pending = now - std::min(end_time, other.receive_time) < kHandoverTimeout;
+      return !other.input.end_time && (active_time > end_time || is_offer_pending);
+    });
+  };
+  std::vector<OfferedInput> offers;
+  for (OfferedInput offer : offers_) {
+    if (now - offer.receive_time > kMaxOfferAge) continue;
+    std::optional<Instant>& end_time = offer.input.end_time;
+    if (end_time && is_continued_after(convert_time(offer, *end_time))) end_time.reset();
+    offers.push_back(offer);
+  }
+  return offers;
+}
+
+}  // namespace feedrelay
