@@ -13,5 +13,4 @@
 **Limits.** That gateway's own status still omits the feed (`AGatewayShowsAFeedThatItsConfigurationLacks`, expected to fail), and it counts the feed's silent subscribers in its region as ended.
 It cannot hear the ingests of an added venue.
 
-**Still open,** and caused by this fix. In the independent check of the fixes (model-run), an ingest missed the reload that removed a feed, and the leader restarted. A restart loses `was_configured`,
-so the removed feed got a new, open "publisher is lost" event. Not attempted. `ARestartedLeaderRecordsNoEventOfARemovedFeed` is expected to fail.
+This fix caused [another bug](bug-removed-feed-reported-lost.md).

@@ -61,6 +61,8 @@ void FeedRecorder::note_record(const Record& record) {
                                                           : history.failure_end;
   if (record.event == EventKind::kOffAir && record.get_end() >= end)
     history.has_off_air_ended = record.status == RecordStatus::kFinal;
+  if (&end == &history.failure_end && record.get_end() >= end)
+    history.has_failure_ended = record.status == RecordStatus::kFinal;
   end = std::max(end, record.get_end());
 }
 
@@ -217,6 +219,8 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     const auto is_on_air = [](const FeedInput& input) { return input.state >= PublisherState::kEncoderSilent; };
     Instant& publisher_time = histories_[feed.name].publisher_time;
     if (std::ranges::any_of(feed_inputs, is_on_air)) publisher_time = time.now;
+    // A restart loses AnnouncedFeed::was_configured.
+    if (publisher_time == kLongAgo && histories_[name].was_removed() && config.find_feed(name) == nullptr) continue;
     std::ranges::copy_if(archive_inputs[feed_hash], std::back_inserter(feed_inputs), [&](const FeedInput& input) {
       return std::max(input.activity.last_packet_time, input.activity.end_time) > publisher_time;
     });

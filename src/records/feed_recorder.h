@@ -58,11 +58,14 @@ class FeedRecorder {
     WallTime off_air_end;
     WallTime failure_end;
     bool has_off_air_ended = false;       // The record with off_air_end is final.
+    bool has_failure_ended = false;       // The record with failure_end is final.
     std::optional<Record> on_air_record;  // This gateway's own, of the publisher `run_id`.
     uint64_t run_id = 0;
     Instant publisher_time = kLongAgo;  // When an ingest last had a publisher that had sent packets.
 
     bool is_off_air() const;
+    // Only the feed's removal ends a failure that no packet, declaration or other failure follows.
+    bool was_removed() const { return has_failure_ended && !is_off_air() && failure_end > on_air_end; }
     // Up to when the current break is recorded, or zero.
     WallTime get_break_end() const;
   };

@@ -335,7 +335,22 @@ TEST_F(GapAttributionTest, AnIngestThatHasNotReloadedDoesNotRestoreRemovedFeeds)
   EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), IsEmpty());
 }
 
-// Open bug: a restart loses `was_configured`, so the leader treats the removed feed as an added one.
+TEST_F(GapAttributionTest, ARestartedLeaderContinuesTheFailureOfAFeedThatItLacks) {
+  const std::shared_ptr<const NetworkConfig> old_config = config_;
+  add_feed_except_at_leader();
+  publishers_.push_back({"new-feed", PublisherState::kSending});
+  run_for(5s);
+  publishers_.back().state = PublisherState::kEncoderSilent;
+  run_for(5s);
+  publishers_.back().state = PublisherState::kLost;
+  run_for(5s);
+  const std::shared_ptr<const NetworkConfig> new_config = std::exchange(config_, old_config);
+  start_node("a-gateway-0");
+  config_ = new_config;
+  run_for(15s);
+  EXPECT_EQ(create_view().feed_events["new-feed"], EventKind::kPublisherLost);
+}
+
 TEST_F(GapAttributionTest, ARestartedLeaderRecordsNoEventOfARemovedFeed) {
   reload_config([](NetworkConfig& config) { config.feeds.push_back({"removed-feed", "stadium"}); });
   publishers_.push_back({"removed-feed", PublisherState::kSending});
@@ -352,7 +367,7 @@ TEST_F(GapAttributionTest, ARestartedLeaderRecordsNoEventOfARemovedFeed) {
   const auto expected_count = count_events();
   start_node("a-gateway-0");
   run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_events(), expected_count), "count_events");
+  EXPECT_EQ(count_events(), expected_count);
 }
 
 TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
