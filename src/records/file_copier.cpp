@@ -41,6 +41,7 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
   const fs::path progress_path = files_.get_directory() / kProgressFileName;
   is_isolated_ = fs::file_size(progress_path, error) == 0;
   was_complete_at_start_ = is_isolated_ || !fs::exists(progress_path, error);
+  is_full_copy_ = !was_complete_at_start_;
   had_current_file_ = fs::exists(files_.get_directory() / first_current_name_, error);
   add_sources(config, now);
 }
@@ -98,7 +99,7 @@ void FileCopier::finish_repairs() {
 }
 
 void FileCopier::start_copy(const NetworkConfig& config, const std::string& first_name) {
-  is_full_copy_ |= std::min(first_name, find_first_pending_name()) == kFirstFileName;
+  is_full_copy_ |= first_name == kFirstFileName;
   bool has_changed = false;
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kArchive || node.name == archive_name_) continue;
@@ -242,7 +243,7 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   }
   if (part.state == FileState::kUnreadable) {
     // The request is repeated after its timeout.
-    if (!is_downtime_covered_ || !was_complete_at_start_ || has_later_copy_ || is_full_copy_) return;
+    if (!is_downtime_covered_ || has_later_copy_ || is_full_copy_) return;
     source.file_name = part.file_name;
     source.is_request_pending = false;
     return request_next_file(source);
@@ -287,10 +288,10 @@ Result<> FileCopier::store_file(const Source& source, FileState state) {
   const bool has_loss = state == FileState::kHasLossMarker || has_damaged_frames(source.bytes);
   // An old disk gets the recent records from the gateways.
   const auto needs_source = [this](const Record& record) {
-    return is_full_copy_ || record.get_end() < copy_time_ - RecordKeeper::kMaxRecordAge;
+    return record.get_end() < copy_time_ - RecordKeeper::kMaxRecordAge;
   };
   if (has_loss && !intact_names_.contains(name) && parse_record_file_name(name) &&
-      (last_own_change == 0 || std::ranges::any_of(records, needs_source))) {
+      (is_full_copy_ || last_own_change == 0 || std::ranges::any_of(records, needs_source))) {
     if (Result<> marked = files_.create_loss_marker(name); !marked) return marked;
   }
   Result<> appended = files_.append_records(records);

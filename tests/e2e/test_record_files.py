@@ -168,10 +168,10 @@ def test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_a
     source, directory = start_archive_with_sample(network)
     path = max(directory.glob("*.records"))
     path.write_bytes(bytes(512) + path.read_bytes()[512:])
+    read_report(network, expected_status=1)  # Only a read detects the damage.
     network.start_nodes(*(name for name in network.get_nodes() if name != source))
     archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
     marker_paths = [network.directory / f"{name}.data" / "delivery" / f"{path.name}.lost" for name in archives]
-    assert network.fetch_admin_page(source, "/report") is None
     wait_until(lambda: all(marker.exists() for marker in marker_paths), "each archive has a loss marker")
     wait_until(lambda: not path.read_bytes().startswith(bytes(512)), "the source has rewritten its file")
     wait_until(lambda: not any(network.directory.glob("*.data/delivery/pending-copies")), "all copies have ended")

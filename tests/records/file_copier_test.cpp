@@ -217,6 +217,16 @@ TEST_F(FileCopierTest, ARestartedArchiveDoesNotDependOnTheRecentRecordsOfADamage
   EXPECT_FALSE(has_reader_error("a"));
 }
 
+TEST_F(FileCopierTest, ANewDiskIsIncompleteIfAGatewaySuppliedTheRestOfADamagedFile) {
+  create_damaged_file("b", 0);
+  start_archive("a");
+  RecordReader reader = archives_.at("b")->files.create_reader({});
+  ASSERT_TRUE(archives_.at("a")->files.append_records(reader.read_part().value()));
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(10s);
+  EXPECT_TRUE(has_reader_error("a"));
+}
+
 TEST_F(FileCopierTest, AFileThatANewDiskHasYetToCopyRepairsNoDamagedOne) {
   append_records("b", -5, 100, 20'000);
   create_damaged_file("b", -1);
