@@ -14,4 +14,4 @@
 
 **Fix.** None was attempted for the first two.
 
-**Test.** `scenarios.expected_failures/saving-late-beside-lossy-path` shows the third. The others have no test: only one seed of each is known to fail, and a change of wire timing redraws it.
+**Test.** `regressions/saving-late-beside-lossy-path.toml` covers the third, which is fixed. The others have no test: only one seed of each is known to fail, and a change of wire timing redraws it.

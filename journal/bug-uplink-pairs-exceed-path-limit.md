@@ -1,4 +1,4 @@
-# Saving stalls if the only healthy pairs of uplink and address have no path (open)
+# Saving stalled if the only healthy pairs of uplink and address had no path
 
 **Found by** sweep seed 5001003 (model-run).
 
@@ -15,6 +15,10 @@
 
 **Tried.** Rotating the addresses among the paths at each redial left 1 of 18 seeds late. It was not kept: where each uplink reaches only its own network's addresses, a rotation would leave no working path, and an ordinary redial would wait for a handshake timeout of 3 s.
 
-**Not fixed.** A fix needs more paths per connection, or a handshake on all pairs. Until then, keep uplinks times addresses at four or less.
+**Fix.** `ArchiveLink` dials all pairs at once, four to a connection. It keeps the first connection if that opens within 0.5 s of any other, and otherwise one that has opened. None of 60 seeds is late.
 
-**Test.** `scenarios.expected_failures/saving-late-beside-lossy-path`.
+**Cost.** With more than four pairs, each dial takes up to four handshakes.
+
+**Limit.** A connection is replaced only after 2 s of silence, so pairs that are merely slow are kept. Connections to ingests and edges still use only four pairs.
+
+**Test.** `regressions/saving-late-beside-lossy-path.toml`.

@@ -77,8 +77,6 @@ if(NOT FEEDRELAY_SANITIZERS)
   endforeach()
   add_seed_search_test(archive-pauses-during-live-outage ${some_seeds_directory}/archive-pauses-during-live-outage.toml
                        "saved more than 5 s after publication")
-  add_seed_search_test(saving-late-beside-lossy-path ${some_seeds_directory}/saving-late-beside-lossy-path.toml
-                       "saved more than 5 s after publication")
 
   math(EXPR last_seed "${first_seed} + ${family_seed_count} - 1")
   foreach(seed RANGE ${first_seed} ${last_seed})

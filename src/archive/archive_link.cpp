@@ -9,6 +9,8 @@ constexpr Duration kRedialDelay = 50ms;
 constexpr Duration kRedialDelayAfterRefusal = 2s;
 // A handshake that an archive's restart interrupted cannot complete. This still allows round trips of a second.
 constexpr Duration kHandshakeTimeout = 3s;
+// Exceeds DialOptions::max_retransmission_interval, so the first dial wins when an archive returns on all paths.
+constexpr Duration kFallbackDelay = 500ms;
 
 std::string_view describe_certificate_problem(CloseReason reason) {
   switch (reason) {
@@ -29,38 +31,76 @@ std::string_view describe_certificate_problem(CloseReason reason) {
 
 }  // namespace
 
-ArchiveLink::ArchiveLink(std::string name, std::vector<Route> routes)
-    : options_{.peer_name = std::move(name), .routes = std::move(routes), .handshake_timeout = kHandshakeTimeout} {}
+ArchiveLink::ArchiveLink(std::string name, std::vector<Route> routes) { add_dial(std::move(name), std::move(routes)); }
 
 ArchiveLink::ArchiveLink(const NodeContact& contact, std::span<const SocketAddress> uplinks)
-    : ArchiveLink(contact.name, make_dial_options(contact, 0, uplinks).routes) {}
+    : ArchiveLink(contact.name, make_dial_options(contact, 0, uplinks).routes) {
+  for (size_t index = kMaxPaths; index < uplinks.size() * contact.addresses.size(); index += kMaxPaths)
+    add_dial(contact.name, make_dial_options(contact, 0, uplinks, index).routes);
+}
+
+void ArchiveLink::add_dial(std::string name, std::vector<Route> routes) {
+  dials_.push_back(
+      {{.peer_name = std::move(name), .routes = std::move(routes), .handshake_timeout = kHandshakeTimeout}});
+}
 
 bool ArchiveLink::replace_closed_channel(Instant now, Endpoint& endpoint) {
-  if (channel_ == nullptr && now >= dial_time_) {
-    channel_ = std::make_unique<BulkChannel>(now, endpoint, options_);
-    channel_->set_base_delays(base_delays_);
+  if (get_selected_channel() == nullptr) {
+    if (now < dial_time_) return false;
+    for (Dial& dial : dials_) {
+      dial.channel = std::make_unique<BulkChannel>(now, endpoint, dial.options);
+      dial.channel->set_base_delays(dial.base_delays);
+    }
   }
-  if (channel_ == nullptr || !channel_->get_close_reason()) return false;
-  certificate_problem_ = describe_certificate_problem(*channel_->get_close_reason());
+  select_channel(now);
+  Dial& selected = dials_[selected_index_];
+  const std::optional<CloseReason> close_reason = selected.channel->get_close_reason();
+  if (!close_reason) return false;
+  certificate_problem_ = describe_certificate_problem(*close_reason);
   dial_time_ = now + (certificate_problem_.empty() ? kRedialDelay : kRedialDelayAfterRefusal);
-  base_delays_ = channel_->get_base_delays();
-  channel_.reset();
+  selected.base_delays = selected.channel->get_base_delays();
+  close();
+  for (Dial& dial : dials_) dial.channel.reset();
+  selected_index_ = 0;
   return true;
 }
 
+void ArchiveLink::select_channel(Instant now) {
+  const auto open = std::ranges::find_if(dials_, [](const Dial& dial) { return dial.channel->is_open(); });
+  const Instant fallback_time = std::min(std::exchange(fallback_time_, kNever), now + kFallbackDelay);
+  if (open == dials_.end() || get_selected_channel()->get_close_reason()) return;
+  if (!get_selected_channel()->is_open() && now < fallback_time) {
+    fallback_time_ = fallback_time;
+    return;
+  }
+  selected_index_ = static_cast<size_t>(open - dials_.begin());
+  for (const Dial& dial : dials_) {
+    if (&dial != &*open) dial.channel->close();
+  }
+}
+
+BulkChannel* ArchiveLink::find_channel() const {
+  BulkChannel* const channel = get_selected_channel();
+  return channel != nullptr && channel->is_open() ? channel : nullptr;
+}
+
 std::vector<Buffer> ArchiveLink::take_messages() {
-  std::vector<Buffer> messages = find_channel() != nullptr ? channel_->take_messages() : std::vector<Buffer>{};
+  BulkChannel* const channel = find_channel();
+  std::vector<Buffer> messages = channel != nullptr ? channel->take_messages() : std::vector<Buffer>{};
   if (!messages.empty()) certificate_problem_ = {};
   return messages;
 }
 
 void ArchiveLink::close() {
-  if (channel_ != nullptr) channel_->close();
+  for (const Dial& dial : dials_) {
+    if (dial.channel != nullptr) dial.channel->close();
+  }
 }
 
 Instant ArchiveLink::poll(Instant now) {
-  if (channel_ == nullptr) return std::max(now, dial_time_);
-  return channel_->get_close_reason() ? now : channel_->poll(now);
+  BulkChannel* const channel = get_selected_channel();
+  if (channel == nullptr) return std::max(now, dial_time_);
+  return channel->get_close_reason() ? now : std::min(channel->poll(now), std::max(now, fallback_time_));
 }
 
 }  // namespace feedrelay

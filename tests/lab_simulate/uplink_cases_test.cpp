@@ -66,6 +66,12 @@ TEST(DialOptionsTest, PairsEachUplinkWithDistinctAddresses) {
         EXPECT_EQ(routes[index].local, uplinks[index % uplink_count]);
       for (const SocketAddress& address : node.addresses)
         EXPECT_GT(std::ranges::count(routes, address, &Route::remote), 0);
+      std::set<Route> all_routes;
+      for (size_t index = 0; index < uplinks.size() * address_count; index += kMaxPaths) {
+        const DialOptions options = make_dial_options(node, 0, uplinks, index);
+        all_routes.insert(options.routes.begin(), options.routes.end());
+      }
+      EXPECT_EQ(all_routes.size(), uplinks.size() * address_count);
     }
   }
 }
