@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kProgressFileName = "pending-copies";
+// Exists once a copy from the oldest file on has been saved in the progress file. Release 0.2.0 copied no files.
+constexpr std::string_view kFullCopyMarkerName = "full-copy-started";
 // These limit a copy to about 3 MB/s.
 constexpr uint64_t kPartsPerRequest = 32;
 constexpr Duration kMinRequestInterval = 10ms;
@@ -64,6 +66,7 @@ void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTim
 
 // The copy starts with the newest file up to `complete_time`, or with that of the day before it, which has the records
 // that were open at midnight. Older files are not restored, because an operator may have deleted them.
+// The first copy of a directory starts with its oldest file, because no earlier outage has been repaired.
 void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time) {
   std::vector<std::string> names = files_.list_file_names().value_or(std::vector<std::string>{});
   // A full disk gets an empty file for each day.
@@ -77,6 +80,8 @@ void FileCopier::add_sources(const NetworkConfig& config, WallTime complete_time
     if (const std::string name = format_record_file_name(*day - 24h); std::ranges::binary_search(names, name))
       first_name = name;
   }
+  if (std::error_code error; !names.empty() && !fs::exists(files_.get_directory() / kFullCopyMarkerName, error))
+    first_name = std::min(first_name, names.front());
   start_copy(config, first_name);
 }
 
@@ -133,6 +138,10 @@ void FileCopier::save_progress() const {
   const Result<> saved =
       create_directory_tree(files_.get_directory()).and_then([&] { return replace_text_file(path, text); });
   if (!saved) spdlog::warn("a restart would end the copying of delivery records: {}", saved.error().message);
+  const fs::path marker_path = files_.get_directory() / kFullCopyMarkerName;
+  if (!saved || fs::exists(marker_path, error)) return;
+  if (const Result<> marked = replace_text_file(marker_path, ""); !marked)
+    spdlog::warn("a restart would copy all delivery records again: {}", marked.error().message);
 }
 
 Instant FileCopier::poll(Instant now, const NetworkConfig& config) {

@@ -28,7 +28,8 @@ def start_archive_with_sample(network):
 def wait_for_file_copy(network, archive):
     directory = network.directory / f"{archive}.data" / "delivery"
     wait_until(
-        lambda: {path.suffix for path in directory.glob("*")} == {".records"}, "the archive has copied all files"
+        lambda: {path.suffix for path in directory.glob("*") if path.name != "full-copy-started"} == {".records"},
+        "the archive has copied all files",
     )
 
 

@@ -129,17 +129,35 @@ TEST_F(FileCopierTest, AnArchiveGetsTheDaysOfItsOutageAndNotThoseThatWereDeleted
   EXPECT_EQ(count_stored_versions("a"), 3);
 }
 
-// Open bug: a day that release 0.2.0 missed looks like one that an operator has deleted.
 TEST_F(FileCopierTest, AnUpgradedArchiveGetsTheDaysOfAnEarlierOutage) {
   for (const int age : {9, 6, 3}) append_records("b", -age, static_cast<uint64_t>(age), 1);
   for (const int age : {9, 3}) append_records("a", -age, static_cast<uint64_t>(age), 1);
   for (const char* name : {"a", "b", "c"}) start_archive(name);
   run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stored_versions("a"), 3), "count_stored_versions");
+  EXPECT_EQ(count_stored_versions("a"), 3);
+  // Only the first start copies the older files, unless an operator requests that.
+  fs::remove(directory_ / "a" / format_record_file_name(kNoon - 6 * 24h));
+  start_archive("a");
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 2);
   std::ofstream(directory_ / "a" / "pending-copies") << "0 b\n0 c\n";
   start_archive("a");
   run_for(10s);
   EXPECT_EQ(count_stored_versions("a"), 3);
+}
+
+TEST_F(FileCopierTest, TheCopyAfterAnUpgradeOutlastsRestarts) {
+  for (const int age : {9, 6, 3}) append_records("b", -age, static_cast<uint64_t>(age), 1);
+  for (const int age : {9, 3}) append_records("a", -age, static_cast<uint64_t>(age), 1);
+  for (const char* name : {"a", "a", "c", "a"}) {
+    start_archive(name);
+    run_for(2s);
+  }
+  EXPECT_EQ(find_pending_source(), "b");
+  start_archive("b");
+  run_for(10s);
+  EXPECT_EQ(count_stored_versions("a"), 3);
+  EXPECT_EQ(find_pending_source(), "");
 }
 
 TEST_F(FileCopierTest, TheEmptyFilesOfAFullDiskDoNotCountAsComplete) {
