@@ -13,7 +13,15 @@
 **Cost.** While the replaced host is down, a replay that includes a later restart, or whose `--to` is over 0.5 s after the last packet, is `incomplete`.
 
 **Limit.** Archives cannot tell a destroyed host from one that is cut off and recording. The doubt ends after an hour without any epoch, so that it does not extend to all later events.
+`TheTimeAfterAnHourWithoutAnEpochMayStillBeInTheReplacedSpool` is expected to fail.
 
-**Still open,** and caused by this fix. In the independent check of the fixes (model-run), the replaced publisher crashed and returned with an empty spool, or never. A replay from 2 s before
-the next match, within that hour, returned every packet and exited with 4. Not attempted: a shorter doubt in `find_replaced_spool_times` would restore the silent loss.
-`ACrashedHostRaisesNoDoubtAboutAnEventWithinTheNextHour` is expected to fail.
+## Status 4 before a later match is right
+
+In the independent check of the fixes (model-run), the replaced publisher crashed and returned with an empty spool, or never. A replay from 2 s before
+the next match, within that hour, returned every packet and exited with 4.
+
+Suppose instead that this publisher is only cut off, and that the encoder starts 2 s before the next publisher. The absent spool then has the only copy of those 2 s.
+The archives have the same data in both cases, so status 0 would be wrong in the second. A publisher with an empty spool proves nothing about the old one.
+The status is 0 once the old spool has returned, or if `--from` is at most 0.5 s before the first packet.
+
+`ReplacedHostCompleteness.TheTimeBeforeALaterEventIsIncompleteUntilTheReplacedSpoolReturns` runs both cases, and gets 200 more packets in the second.

@@ -13,3 +13,4 @@
 **Cost.** While the replaced host is down, a pause of the encoder in its successor's epoch is `incomplete` too.
 
 **Limit.** A shorter dropout looks like the ordinary spacing of packets. Doubting it would make every replay after a takeover `incomplete` while that host is down.
+Only the absent spool tells it from a pause of the encoder. `AShortDropoutOfTheSuccessorMayStillBeInTheReplacedSpool` is expected to fail.

@@ -12,6 +12,13 @@
 
 **Cost.** If it really is another stream, replay returns up to 5 s more of it.
 
-**Open.** If the input is a loop of a few seconds and the two recordings do not overlap, the merger matches them at another pass and omits one pass.
-The fix does not apply, because the same payloads and timestamps would result from a standby with another latency. `LateCopyCompleteness.DisjointRecordingsOfALoopAreReplayedWhole` is expected to fail.
-Not tried: taking the latency from the standby's overlap with the previous epoch.
+## A loop of a few seconds
+
+If the two recordings did not overlap, the merger matched them at another pass, omitted one pass, and exited with 0.
+No output is right in every case: a standby whose latency differs by one period records the same payloads at the same times, and returning that pass would then repeat it.
+
+**Fix.** If a match needs an offset of half of the loop's period or more, replay exits with 4 and refers to `--epoch`. Of 216 combinations of lag, period and downtime, 53 omitted packets with status 0, and none does now.
+
+**Limits.** The selection must contain more than one period of either epoch. Loops of 1 s or less still repeat payloads if the inputs differ by 0.3 s or more.
+
+**Test.** `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`.

@@ -103,6 +103,15 @@ bool MergeWindow::has_period(Duration period, Duration radius) const {
   return copy_position > position && continues_alike(index, position, index, *copy_position);
 }
 
+std::optional<Duration> MergeWindow::find_period(Duration radius) const {
+  const size_t position = find_unique(0, get_size(), radius);
+  if (position == get_size()) return {};
+  const auto next = keys_.upper_bound(make_key(position));
+  if (next == keys_.end() || std::get<0>(*next) != entries_[position].hash) return {};
+  const Duration period = std::get<WallTime>(*next) - get_record(position).timestamp;
+  return has_period(period, radius) ? std::optional(period) : std::nullopt;
+}
+
 bool MergeWindow::has_same_payload(size_t position, const MergeWindow& other, size_t other_position) const {
   const Entry& entry = entries_[position];
   const Entry& other_entry = other.entries_[other_position];

@@ -41,6 +41,8 @@ class MergeWindow {
   bool is_unique(size_t position, Duration radius) const;
   // True if the first payloads recur after `period`, within `radius`, as those of a looped clip do.
   bool has_period(Duration period, Duration radius) const;
+  // The shortest such period.
+  std::optional<Duration> find_period(Duration radius) const;
   bool has_same_payload(size_t position, const MergeWindow& other, size_t other_position) const;
   // Where `other` has the payload at `position`, if it is unique in both.
   std::optional<size_t> find_copy(size_t position, const MergeWindow& other, Search search) const;

@@ -99,6 +99,11 @@ class ReplayClient::State {
           fmt::format("feed {} has a pause, for which a replaced publisher may have packets in its spool",
                       options_.selection.feed));
     }
+    if (merger_->has_ambiguous_match()) {
+      result_.problems.push_back(fmt::format(
+          "two epochs of feed {} carry a loop, of which a pass may be left out; --epoch returns all packets of each",
+          options_.selection.feed));
+    }
     const bool is_empty = result_.packet_count == 0 && result_.gap_packet_count == 0;
     finish(now, ReplayOutcome::kIncomplete, is_empty ? describe_empty_result() : "");
     return kNever;

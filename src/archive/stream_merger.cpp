@@ -179,6 +179,8 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
       std::exchange(relation.is_aligned, false) && lane.window.has_same_payload(0, other.window, 0);
   if (relation.scan_countdown-- > 0) return;
   relation.scan_countdown = lane.window.get_size() / kScansPerWindow;
+  for (Lane* const searched : {&lane, &other})
+    searched->loop_period = searched->window.find_period(kNearRadius).value_or(searched->loop_period);
   const std::optional<Duration> offset = search_offset(lane, other, relation, has_equal_heads);
   relation.is_same_stream = offset.has_value();
   if (!offset) return order_late_copy(lane, other, relation);
@@ -227,6 +229,8 @@ std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane
   if (relation.is_handover && lane.window.get_record(positions->first).sequence - lane.input->first_sequence <=
                                   other.window.get_record(positions->second).sequence - other.input->first_sequence)
     return {};
+  // The timestamps then fit better at a pass at which the two windows do not overlap.
+  has_ambiguous_match_ |= !has_equal_heads && 2 * correction >= std::min(lane.loop_period, other.loop_period);
   return measure_offset(lane.window.find_common_start(other.window, *positions, kNearRadius));
 }
 

@@ -70,6 +70,8 @@ class StreamMerger {
   void end_input(size_t input_index);
   // After kPacket: the same packet of the same stream in other inputs. They are left out.
   const std::vector<Copy>& get_copies() const { return copies_; }
+  // True if two inputs of a looped stream were matched at another pass than the nearest, so that one may be left out.
+  bool has_ambiguous_match() const { return has_ambiguous_match_; }
 
  private:
   // The last packet that aired in another epoch.
@@ -87,6 +89,7 @@ class StreamMerger {
     bool has_shared_stream = false;
     std::optional<WallTime> previous_timestamp;  // Of the last packet that it has returned or left out.
     std::optional<RivalPacket> previous_rival;
+    Duration loop_period = Duration::max();      // The last one found. The end of an input is too short to show it.
     WallTime late_copy_start = WallTime::max();  // From then on, another epoch's air time proves no refusal.
     size_t unshared_count = 0;                   // Its packets since the last one that another lane had too.
 
@@ -135,6 +138,7 @@ class StreamMerger {
   std::map<std::pair<size_t, size_t>, Relation> relations_;  // By input indexes, the lower one first.
   std::optional<size_t> current_index_;                      // Of the last returned packet.
   std::vector<Copy> copies_;
+  bool has_ambiguous_match_ = false;
 };
 
 }  // namespace feedrelay

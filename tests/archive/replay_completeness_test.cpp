@@ -161,22 +161,71 @@ TEST_F(ReplayCompleteness, AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALater
   expect_replay({kFeed, times_[400] - 1min, times_.back() + 1min}, true, "400-599");
 }
 
-// Open bug: the doubt about a replaced spool lasts until the feed has had no epoch for an hour.
-TEST_F(ReplayCompleteness, ACrashedHostRaisesNoDoubtAboutAnEventWithinTheNextHour) {
+// The archives have the same data whether the replaced host has crashed, or is cut off and still recording.
+class ReplacedHostCompleteness : public ReplayCompleteness, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasCrashed, ReplacedHostCompleteness, testing::Bool());
+
+TEST_P(ReplacedHostCompleteness, TheTimeBeforeALaterEventIsIncompleteUntilTheReplacedSpoolReturns) {
+  const bool has_crashed = GetParam();
   standby_.start();
   publish(200);
   standby_.start_epoch(main_.make_cut(standby_, true));
-  main_.kill();
+  set_connected(main_, false);
+  if (has_crashed) main_.kill();
   publish({&standby_}, 200);
   standby_.stop();
   cluster_.run_for(20s);
+  publish(has_crashed ? std::vector<TestPublisher*>{} : std::vector{&main_}, 200);
   standby_.start();
-  cluster_.run_for(2s);
   publish({&standby_}, 200);
   standby_.stop();
-  const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[400] - 2s});
-  EXPECT_EQ(replay.format_runs(), "400-599");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(replay.is_complete()), "is_complete");
+  expect_replay({kFeed, times_[400]}, false, "600-799");
+  expect_replay({kFeed, times_[600]}, true, "600-799");
+  main_.has_bulk_path = true;
+  if (has_crashed) main_.start();
+  main_.stop();
+  expect_replay({kFeed, times_[400]}, true, has_crashed ? "600-799" : "400-799");
+}
+
+// Open bug: a dropout of at most kMaxSeamlessPause looks like the spacing of packets.
+TEST_F(ReplayCompleteness, AShortDropoutOfTheSuccessorMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  set_connected(main_, false);
+  publish({&main_, &standby_}, 200);
+  publish(30);
+  publish({&main_, &standby_}, 200);
+  const Selection selection{kFeed, times_[100], times_[500]};
+  const PayloadRecord replay = replay_payloads(cluster_, selection);
+  EXPECT_EQ(replay.format_runs(), "100-399 430-499");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replay.is_complete()), "is_complete");
+  main_.has_bulk_path = true;
+  main_.stop();
+  expect_replay(selection, true, "100-499");
+}
+
+// Open bug: the doubt about a replaced spool ends once the feed has had no epoch for an hour.
+TEST_F(ReplayCompleteness, TheTimeAfterAnHourWithoutAnEpochMayStillBeInTheReplacedSpool) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  set_connected(main_, false);
+  publish({&main_, &standby_}, 200);
+  standby_.stop();
+  for (const size_t index : {0U, 1U}) cluster_.kill_archive(index);
+  cluster_.run_for(62min);
+  for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
+  publish(200);
+  standby_.start();
+  publish({&main_, &standby_}, 200);
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[400]});
+  EXPECT_EQ(replay.format_runs(), "600-799");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replay.is_complete()), "is_complete");
+  main_.has_bulk_path = true;
+  main_.stop();
+  expect_replay({kFeed, times_[400]}, true, "400-799");
 }
 
 class LateCopyCompleteness : public ReplayCompleteness, public testing::WithParamInterface<uint64_t> {
@@ -212,11 +261,12 @@ TEST_F(LateCopyCompleteness, OverlappingRecordingsOfALoopRepeatNoPacket) {
   expect_replay({kFeed}, true, "0-149 0-149 0-149 0-149");
 }
 
-// An open bug.
-TEST_F(LateCopyCompleteness, DisjointRecordingsOfALoopAreReplayedWhole) {
+// A standby whose input is earlier by 1.1 s would have recorded the same payloads at the same times.
+TEST_F(LateCopyCompleteness, DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete) {
   record_downtime(390, 150);
-  const size_t packet_count = replay_payloads(cluster_).payloads.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 590U), "packet_count");
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_FALSE(replay.is_complete());
+  EXPECT_NE(testing::PrintToString(replay.result->problems).find("carry a loop"), std::string::npos);
 }
 
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
