@@ -12,8 +12,12 @@ namespace {
 constexpr size_t kMaxPacketCount = size_t{1} << 16;
 // A longer run of stuffing is located by its time.
 constexpr size_t kMaxStuffingCount = 512;
-// So many unique payloads in a row prove two streams the same.
+// So many unique payloads in a row prove two streams the same, unless they have conflicts.
 constexpr size_t kProofLength = 4;
+constexpr Duration kComparisonSpan = 2s;
+// Inputs of one stream conflict only where both have lost datagrams: for one of six common payloads at 30% loss.
+constexpr size_t kMinConflictCount = 3;
+constexpr size_t kCommonPayloadsPerConflict = 4;
 
 size_t hash_payload(Bytes payload) {
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
@@ -177,6 +181,34 @@ std::pair<size_t, size_t> MergeWindow::find_common_start(const MergeWindow& othe
     if (is_unique(position, radius) && other.is_unique(other_position, radius)) positions = {position, other_position};
   }
   return positions;
+}
+
+MergeWindow::Comparison MergeWindow::compare_payloads(const MergeWindow& other, std::pair<size_t, size_t> positions,
+                                                      Duration radius) const {
+  auto [position, other_position] = positions;
+  const WallTime start_time = get_record(position).timestamp;
+  const Search search{other.get_record(other_position).timestamp - start_time, radius};
+  Duration common_span{};
+  size_t common_count = 1;
+  size_t unshared_count = 0;  // Since the last common payload.
+  size_t conflict_count = 0;
+  size_t conflicting_payload_count = 0;
+  while (++position < get_size() && get_record(position).timestamp - start_time <= kComparisonSpan) {
+    const std::optional<size_t> copy_position = find_copy(position, other, search);
+    if (!copy_position && is_unique(position, radius)) ++unshared_count;
+    if (!copy_position || *copy_position <= other_position) continue;
+    size_t other_unshared_count = 0;
+    while (++other_position < *copy_position) {
+      if (other.is_unique(other_position, radius)) ++other_unshared_count;
+    }
+    const size_t payload_count = std::min(std::exchange(unshared_count, 0), other_unshared_count);
+    if (payload_count > 0) ++conflict_count;
+    conflicting_payload_count += payload_count;
+    ++common_count;
+    common_span = get_record(position).timestamp - start_time;
+  }
+  return {conflict_count >= kMinConflictCount && conflicting_payload_count * kCommonPayloadsPerConflict > common_count,
+          common_span};
 }
 
 }  // namespace feedrelay

@@ -23,6 +23,12 @@ class MergeWindow {
     Duration offset{};  // The other window's timestamp of a payload minus this one's.
     Duration radius{};  // Bounds the error of `offset`.
   };
+  // Of the unique payloads that follow a common one in two windows.
+  struct Comparison {
+    // Between common payloads, both keep having others. Two encoders can have equal audio and clock references.
+    bool has_conflicts = false;
+    Duration common_span{};  // Up to the last common payload.
+  };
 
   void add_run(PacketRun run);
   // The payload stays valid until the next call.
@@ -53,6 +59,7 @@ class MergeWindow {
   // The first pair of unique payloads from which the two streams are equal up to `positions`, which is such a pair.
   std::pair<size_t, size_t> find_common_start(const MergeWindow& other, std::pair<size_t, size_t> positions,
                                               Duration radius) const;
+  Comparison compare_payloads(const MergeWindow& other, std::pair<size_t, size_t> positions, Duration radius) const;
 
  private:
   class UniqueIndex;

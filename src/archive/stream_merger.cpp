@@ -21,6 +21,8 @@ constexpr Duration kMaxHandoverLag = 2s;
 constexpr Duration kMinDowntime = 250ms;
 // Two inputs that differ for no more packets have each lost some of the same stream.
 constexpr size_t kMaxDivergence = 16;
+// The last packets of two different streams are too few to show their conflicts again.
+constexpr Duration kMinSpanAfterConflicts = 500ms;
 // A comparison of two windows is repeated when they have advanced by this fraction.
 constexpr size_t kScansPerWindow = 16;
 
@@ -206,7 +208,7 @@ void StreamMerger::order_late_copy(Lane& lane, const Lane& other, Relation& rela
 }
 
 // The input that waited for a paused host has one timestamp. So the offset can jump, and then differs for each packet.
-std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane& other, const Relation& relation,
+std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane& other, Relation& relation,
                                                     bool has_equal_heads) {
   const auto measure_offset = [&](std::pair<size_t, size_t> positions) {
     return lane.window.get_record(positions.first).timestamp - other.window.get_record(positions.second).timestamp;
@@ -222,6 +224,10 @@ std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane
   if (!positions && has_equal_heads)
     positions = lane.window.find_common_position(other.window, {-measure_offset({0, 0}), kNearRadius});
   if (!positions) return {};
+  const MergeWindow::Comparison comparison = lane.window.compare_payloads(other.window, *positions, kNearRadius);
+  if (comparison.has_conflicts || comparison.common_span >= kMinSpanAfterConflicts)
+    relation.has_conflicts = comparison.has_conflicts;
+  if (relation.has_conflicts) return {};
   const Duration correction = std::chrono::abs(measure_offset(*positions) - relation.offset);
   // The match may be with another pass of a loop.
   if (lane.window.has_period(correction, kNearRadius) || other.window.has_period(correction, kNearRadius)) return {};
@@ -339,7 +345,10 @@ void StreamMerger::note_returned_packet(Lane& lane) {
     if (relation != nullptr) relation->is_aligned = is_shared && position == 0;
     if (!lane.has_head_aired() && !is_shared) continue;
     const bool is_last = lane.has_ended && lane.window.get_size() == 1;
-    other.previous_rival = {convert_time(timestamp, lane, other), is_shared, is_last && lane.input->is_end_trimmed};
+    WallTime rival_time = convert_time(timestamp, lane, other);
+    // Equal stuffing is returned in place of its earlier copy, so the packets after that copy follow it too.
+    if (position && !is_shared) rival_time = std::min(rival_time, other.window.get_record(*position).timestamp);
+    other.previous_rival = {rival_time, is_shared, is_last && lane.input->is_end_trimmed};
   }
 }
 

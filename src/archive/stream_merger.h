@@ -101,9 +101,10 @@ class StreamMerger {
     Duration offset{};           // The earlier input's timestamp of an instant minus the later one's.
     bool is_before_cut = false;  // The earlier input has not reached the seamless cut at which the later one starts.
     bool is_same_stream = false;
-    bool is_aligned = false;    // The two heads are the same packet, unless an input lacks some.
-    size_t scan_countdown = 0;  // In packets.
-    bool is_handover = false;   // The later input began after the earlier one's end, perhaps with a late copy of it.
+    bool is_aligned = false;     // The two heads are the same packet, unless an input lacks some.
+    size_t scan_countdown = 0;   // In packets.
+    bool is_handover = false;    // The later input began after the earlier one's end, perhaps with a late copy of it.
+    bool has_conflicts = false;  // As in MergeWindow::Comparison, by the last conclusive one.
   };
 
   bool can_open_next_input() const;
@@ -120,8 +121,7 @@ class StreamMerger {
   void compare_streams(Lane& lane, Lane& other, Relation& relation);
   void order_late_copy(Lane& lane, const Lane& other, Relation& relation);
   // Relation::offset at the first payload that the two windows share. `has_equal_heads`: they were aligned until now.
-  std::optional<Duration> search_offset(const Lane& lane, const Lane& other, const Relation& relation,
-                                        bool has_equal_heads);
+  std::optional<Duration> search_offset(const Lane& lane, const Lane& other, Relation& relation, bool has_equal_heads);
   // The position in `other` of the packet at the head of `lane`.
   std::optional<size_t> find_copy(const Lane& lane, const Lane& other);
 

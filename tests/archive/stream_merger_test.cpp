@@ -62,6 +62,20 @@ TEST(StreamMerger, ReturnsThePayloadsOfTwoAiredEpochsOnce) {
   EXPECT_EQ(merge_inputs({{"a__b_c"}, {"_cd_", 5ms}}, 1ms), "a__b_cd_");
 }
 
+TEST(StreamMerger, EqualStuffingDoesNotInterleaveTwoEncoders) {
+  EXPECT_EQ(
+      merge_inputs({{"ab_cdefg", 0ms, false}, {.payloads = "A    _BCD", .start = 1ms, .has_replaced = true}}, 1ms),
+      "aA_BCD");
+}
+
+// The digits are equal audio.
+TEST(StreamMerger, EqualAudioDoesNotInterleaveTwoEncoders) {
+  const std::string first = "0123a4b5c6d789+e";
+  const std::string second = "0123A4B5C6D789+E";
+  EXPECT_EQ(merge_inputs({{first, 0ms, false}, {.payloads = second, .has_replaced = true}}), second);
+  EXPECT_EQ(merge_inputs({{first}, {.payloads = second, .start = 1s, .has_replaced = true}}), first + second);
+}
+
 TEST(StreamMerger, ReturnsEpochsThatDoNotOverlapInTimeWhole) {
   EXPECT_EQ(merge_inputs({{"abcde"}, {"fgde", 5ms}}, 1ms), "abcdefgde");
 }
