@@ -27,7 +27,7 @@ All of `thousand-nodes.toml` on 29 cores, of which the hypervisor took 3% to 28%
 
 **Still open,** without a test. A full host can stay late for good, because a late region needs more CPU time and the edges shed load only for their own lateness. Two single trials, neither merged: with newcomers admitted
 to 75% of the host, the run survived both crashes, and fell behind when the edges restarted (5.2 million). With edges that shed 15% every 2 s while the gateways and the host are short, it recovered (1.4 million), but had admitted under half as many.
-Between edges that keep stalling, a failover took 3 s too long in 4 of 30 runs, and in 2 of 30 before.
+Beside late gateways, a subscriber leaves an edge too late if its line loses 85% or more, but not all (`EdgeFailoverTest.ALateGateway…`, of which that case is expected to fail).
 
 **Cost.** After a shortage of 3 s or more, the queue takes up to 5 s longer. In a region without spare CPU time, a subscriber lacks a standby for up to 10 s, and starts a search up to a quarter
 of the delay later. During a shortage of a large region's gateways, and for up to 5.5 s afterwards, a subscriber with half of its margin does not leave an edge that is merely slow.

@@ -22,3 +22,8 @@ divided the new load by a utilization that did not show its cost yet. On a host 
 **Cost.** About a quarter fewer subscriptions are admitted on a shared host.
 
 **Still open.** CPU room is measured, so subscriptions to a feed that is off the air count as nearly free.
+
+If the host loses capacity after the surge, the edges suspend far more than that loss. With 40% of six cores taken away for 10 s, a fifth of `full-surge.toml` suspended 87%, 70% and 35% of its subscriptions.
+Resuming them only within the host's room did not help (71%, 87% and 33%, with more missed packets in each pair of runs), and was not kept.
+
+The host's limit and the pacing of the queue keep the host at 70% to 85%. The lab takes only 85% for saturation, so it reports the requests that time out meanwhile as `untrue_refusal`.
