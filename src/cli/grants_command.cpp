@@ -1,7 +1,7 @@
 // feedrelay grants: lists the certificates that the authority has issued.
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "admin/certificate_states.h"
 #include "admin/config_file.h"
@@ -19,8 +19,8 @@ std::string_view describe_state(const CertificateStates& states, const GrantReco
   return now < record.not_before ? "pending" : "active";
 }
 
-// Keeps the grants that expire by `deadline`, unless their name has one that lasts longer. A suspended grant may be
-// resumed, so it counts, but does not renew one that is in force.
+// Keeps the grants that expire by `deadline`, unless others of their name continue them beyond it without a break.
+// A suspended grant may be resumed, so it counts, but does not renew one that is in force.
 void select_expiring_grants(const CertificateStates& states, std::vector<GrantRecord>& records, const std::string& now,
                             const std::string& deadline) {
   std::erase_if(records, [&](const GrantRecord& record) {
@@ -29,14 +29,22 @@ void select_expiring_grants(const CertificateStates& states, std::vector<GrantRe
   const auto is_suspended = [&](const GrantRecord& record) {
     return states.find_state(record.to_identity()) == CertificateState::kSuspended;
   };
-  std::set<std::pair<std::string, bool>> successors;  // The name, and whether it is suspended.
-  for (const GrantRecord& record : records) {
-    if (record.expiry > deadline) successors.emplace(record.name, is_suspended(record));
+  // By name and whether suspended grants count: the start of the unbroken rights that last beyond `deadline`.
+  std::map<std::pair<std::string, bool>, std::string> start_times;
+  const auto is_renewed = [&](const GrantRecord& record, bool counts_suspended) {
+    const auto start = start_times.find({record.name, counts_suspended});
+    return record.expiry > deadline || (start != start_times.end() && start->second <= record.expiry);
+  };
+  std::vector<GrantRecord> latest_first = records;
+  std::ranges::sort(latest_first, std::greater{}, &GrantRecord::expiry);
+  for (const GrantRecord& record : latest_first) {
+    for (const bool counts_suspended : {true, is_suspended(record)}) {
+      if (!is_renewed(record, counts_suspended)) continue;
+      std::string& start = start_times.try_emplace({record.name, counts_suspended}, record.not_before).first->second;
+      start = std::min(start, record.not_before);
+    }
   }
-  std::erase_if(records, [&](const GrantRecord& record) {
-    return record.expiry > deadline || successors.contains({record.name, false}) ||
-           successors.contains({record.name, is_suspended(record)});
-  });
+  std::erase_if(records, [&](const GrantRecord& record) { return is_renewed(record, is_suspended(record)); });
 }
 
 ExitStatus run_grants(const std::string& config_path, std::optional<double> expiring_days) {

@@ -198,3 +198,13 @@ def test_delivery_resumes_after_hundreds_of_send_errors(request, network, live_f
     live_feed.wait_for_packets(700)
     wait_until(lambda: all(network.fetch_admin_page(name, "/health") for name in RELAYS), "all relays are healthy")
     assert network.read_log("gateway-east").count("Permission denied") <= 4
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a node binds every address at its start")
+def test_a_gateway_starts_while_the_local_address_of_one_path_is_absent(network):
+    name, gateway = next(item for item in network.get_nodes().items() if item[1]["role"] == "gateway")
+    listen_addresses = json.dumps([gateway["addresses"][0], "192.0.2.1:6999"])
+    network.edit_config(f'name = "{name}"\n', f'name = "{name}"\nlisten_addresses = {listen_addresses}\n')
+    process = network.start_process(name, "relay", "--config", network.config_path, "--node", name)
+    wait_until(lambda: process.poll() or network.fetch_admin_page(name, "/metrics"), f"{name} has started or failed")
+    assert "Cannot assign requested address" not in network.read_log(name)

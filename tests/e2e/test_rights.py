@@ -180,9 +180,13 @@ def test_new_profile_refuses_a_revoked_node_without_hearing_from_another(network
     wait_until(lambda: read_events(events_path, "ready"), "the other ingest accepts the feed")
 
 
+def format_time_in_days(day_count):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + day_count * 86400))
+
+
 def test_grants_reports_those_that_expire_and_are_not_renewed(network):
     command = ["grants", "--config", network.config_path, "--expiring-days"]
-    expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3 * 86400))
+    expiry = format_time_in_days(3)
     network.grant_profile("sports", *HOLDER_OPTIONS, "--expires", expiry).unlink()
     network.grant_profile("news", *HOLDER_OPTIONS)
     assert run_feedrelay(*command, 2).stdout == ""
@@ -192,8 +196,19 @@ def test_grants_reports_those_that_expire_and_are_not_renewed(network):
     assert run_feedrelay(*command, 14).stdout == ""
 
 
+def test_a_grant_that_starts_after_a_break_is_no_renewal(network):
+    command = ["grants", "--config", network.config_path, "--expiring-days", 14]
+    break_start, break_end = format_time_in_days(3), format_time_in_days(9)
+    network.grant_profile("sports", *HOLDER_OPTIONS, "--expires", break_start).unlink()
+    network.grant_profile("sports", *HOLDER_OPTIONS, "--not-before", break_end).unlink()
+    rows = run_feedrelay(*command, expected_status=1).stdout.splitlines()[1:]
+    assert [row.split()[0:3:2] for row in rows] == [["sports", "active"]]
+    network.grant_profile("sports", *HOLDER_OPTIONS, "--not-before", break_start, "--expires", break_end)
+    assert run_feedrelay(*command).stdout == ""
+
+
 def test_grants_reports_a_suspended_one_that_expires(network):
-    expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3 * 86400))
+    expiry = format_time_in_days(3)
     network.grant_profile("sports", *HOLDER_OPTIONS, "--expires", expiry)
     change_state(network, "suspend", "sports")
     result = run_feedrelay("grants", "--config", network.config_path, "--expiring-days", 14, expected_status=1)

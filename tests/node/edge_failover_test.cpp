@@ -1,7 +1,9 @@
-// A subscriber leaves an edge that it reaches well, but whose line to the gateways fails.
+// A subscriber leaves an edge of which only one line fails: that to the gateway, or that to the subscriber.
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <set>
 
 #include "node/publisher.h"
 #include "node/relay.h"
@@ -147,6 +149,26 @@ size_t count_misses_on_late_edges(int seed) {
 TEST(EdgeFailoverTest, TwoFaultsOnEdgesThatAreOftenLateCostNoPacket) {
   size_t missed_count = 0;
   for (int seed = 12; seed < 300 && missed_count == 0; ++seed) missed_count = count_misses_on_late_edges(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
+}
+
+TEST(EdgeFailoverTest, HeavyJitterOnOneEdgeAfterAnotherCostsNoPacket) {
+  size_t missed_count = 0;
+  for (int seed = 18; seed < 300 && missed_count == 0; ++seed) {
+    FailoverRegion region(2, seed * 100);
+    Random random(seed);
+    for (int index = 0; index < 4; ++index) {
+      region.network.filter = [&random, edge = region.serving_edge](SentDatagram& datagram) {
+        if (std::set{datagram.source, datagram.destination} == std::set{edge, make_test_address(kSubscriberHost)})
+          datagram.delay += random.draw_duration(0s, 1100ms);
+        return true;
+      };
+      region.publish_for(9s);
+      region.network.filter = nullptr;
+      region.publish_for(12s);
+    }
+    missed_count = region.count_missed_packets();
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
 }
 
