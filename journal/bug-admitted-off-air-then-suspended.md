@@ -13,7 +13,7 @@ Unmeasured feeds count as 188-byte payloads, and must fit on the edges that are 
 **Tests.** `Headers.*`, and the scenario `small-payloads-exceed-the-budget`.
 
 **Cost.** Two promises conflict here: the twelve must be admitted, because 1.25 times their bitrate fits, and must not be suspended, although they need 110% of the uplink.
-The brief ranks missed packets first. So a region with small payloads refuses earlier. While all of its feeds are off the air, a region of one edge, or of eight and
+Avoiding missed packets ranks first. So a region with small payloads refuses earlier. While all of its feeds are off the air, a region of one edge, or of eight and
 more, admits 68.6% of its uplinks and not up to 80%, whatever the payloads turn out to be. The others get `capacity_unconfirmed`, and join within 1.5 s of the first packets.
 
 **Still open.** An edge cannot measure the CPU cost of a feed that is off the air, so one that is short of CPU time can still admit too many.

@@ -16,5 +16,5 @@ An order ends at the time of its command, converted to each epoch's clock. What 
 **Cost.** One more small file in a spool. After a reboot, `delete --all` and `--to` do not reach an epoch that no archive had heard of: keeping it is the error that an operator can repair.
 With two archives of which one is wrong, the earlier conversion counts, so selected packets of a spool can be spared.
 
-**Not fixed.** No fix is possible for the reboot, which the same tester reported: an earlier spool with a right clock and a later one whose clock was behind are the same files.
+**Not fixed.** No fix is possible for the reboot, which the same test reported: an earlier spool with a right clock and a later one whose clock was behind are the same files.
 `ADeletionOfAllAppliesToASpoolAfterAReboot` is expected to fail. For an operator's host that is as far ahead as the archives, see [bug-deletion-with-all-clocks-ahead.md](bug-deletion-with-all-clocks-ahead.md).

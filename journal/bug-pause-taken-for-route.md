@@ -4,7 +4,7 @@
 on real processes with equal wall clocks showed nothing. One of 400 simulated schedules with wrong wall clocks released every packet of an epoch
 596 ms early.
 
-**Cause.** Not `SourceClock::bias_`, which was the tester's lead. The first messages of a new link had waited in a socket, and were read together.
+**Cause.** Not `SourceClock::bias_`, which the test's report suspected. The first messages of a new link had waited in a socket, and were read together.
 Each was the shortest round trip so far, so all counted as steady. The next window's true samples then looked like a shorter route, which must not
 move the offset. Two paths confirmed each other in the same way. Only correct wall clocks overrode that.
 

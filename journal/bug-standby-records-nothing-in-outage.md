@@ -1,6 +1,6 @@
 # A publisher that died while no ingest was reachable left a hole in the recording
 
-**Found by** the developers; it was a known limit.
+**Found by** reading; it was a known limit.
 
 **Cause.** A standby saved only what it published, and it cannot take over without an ingest.
 

@@ -1,6 +1,6 @@
 # A standby with earlier input takes over at the encoder's start (open)
 
-**Found by** the developers; it is a known limit.
+**Found by** reading; it is a known limit.
 
 **Symptom.** If the standby's input is earlier by more than its timeout, it takes over although the active publisher works. Subscribers get `epoch_changed`.
 

@@ -4,7 +4,7 @@ Each was reviewed again by a model, as a possible bug. None was reviewed indepen
 
 ## A client that reaches only revoked nodes
 
-No fix is possible while BRIEF-4 holds. Take two runs in which a client reaches one ingest, with the same profile and the same bytes from that ingest. In the first, the other
+No fix is possible while one healthy path must suffice for delivery. Take two runs in which a client reaches one ingest, with the same profile and the same bytes from that ingest. In the first, the other
 nodes are down, and the feed must air. In the second, the operator has revoked the ingest. The client cannot tell the runs apart, so it airs in both or in neither.
 
 Proof of freshness only moves the problem. From the authority, it needs that key online, and the network stops without it. From other nodes, revoked nodes sign for each other unless
