@@ -183,17 +183,32 @@ std::pair<size_t, size_t> MergeWindow::find_common_start(const MergeWindow& othe
   return positions;
 }
 
+bool MergeWindow::is_split_copy(size_t position, const MergeWindow& other, size_t other_position,
+                                Duration radius) const {
+  if (position >= get_size() || other_position >= other.get_size()) return false;
+  const Bytes first = get_record(position).payload;
+  const Bytes second = position + 1 < get_size() ? get_record(position + 1).payload : Bytes{};
+  const Bytes whole = other.get_record(other_position).payload;
+  if (first.size() >= whole.size()) return false;
+  const size_t byte_count = std::min(second.size(), whole.size() - first.size());
+  return std::ranges::equal(first, whole.first(first.size())) &&
+         std::ranges::equal(second.first(byte_count), whole.subspan(first.size(), byte_count)) &&
+         is_unique(position, radius) && other.is_unique(other_position, radius);
+}
+
 MergeWindow::Comparison MergeWindow::compare_payloads(const MergeWindow& other, std::pair<size_t, size_t> positions,
                                                       Duration radius) const {
   auto [position, other_position] = positions;
   const WallTime start_time = get_record(position).timestamp;
   const Search search{other.get_record(other_position).timestamp - start_time, radius};
   Duration common_span{};
+  bool is_reframed = false;
   size_t common_count = 1;
   size_t unshared_count = 0;  // Since the last common payload.
   size_t conflict_count = 0;
   size_t conflicting_payload_count = 0;
   while (++position < get_size() && get_record(position).timestamp - start_time <= kComparisonSpan) {
+    is_reframed |= has_other_framing(position, other, other_position + 1, radius);
     const std::optional<size_t> copy_position = find_copy(position, other, search);
     if (!copy_position && is_unique(position, radius)) ++unshared_count;
     if (!copy_position || *copy_position <= other_position) continue;
@@ -208,7 +223,7 @@ MergeWindow::Comparison MergeWindow::compare_payloads(const MergeWindow& other, 
     common_span = get_record(position).timestamp - start_time;
   }
   return {conflict_count >= kMinConflictCount && conflicting_payload_count * kCommonPayloadsPerConflict > common_count,
-          common_span};
+          is_reframed, common_span};
 }
 
 }  // namespace feedrelay

@@ -27,7 +27,8 @@ class MergeWindow {
   struct Comparison {
     // Between common payloads, both keep having others. Two encoders can have equal audio and clock references.
     bool has_conflicts = false;
-    Duration common_span{};  // Up to the last common payload.
+    bool has_other_framing = false;  // The same bytes are split into other datagrams.
+    Duration common_span{};          // Up to the last common payload.
   };
 
   void add_run(PacketRun run);
@@ -59,6 +60,11 @@ class MergeWindow {
   // The first pair of unique payloads from which the two streams are equal up to `positions`, which is such a pair.
   std::pair<size_t, size_t> find_common_start(const MergeWindow& other, std::pair<size_t, size_t> positions,
                                               Duration radius) const;
+  // True if the two streams have the same bytes from these positions on, in datagrams of different sizes.
+  bool has_other_framing(size_t position, const MergeWindow& other, size_t other_position, Duration radius) const {
+    return is_split_copy(position, other, other_position, radius) ||
+           other.is_split_copy(other_position, *this, position, radius);
+  }
   Comparison compare_payloads(const MergeWindow& other, std::pair<size_t, size_t> positions, Duration radius) const;
 
  private:
@@ -76,6 +82,8 @@ class MergeWindow {
   // The last element of the only key with `hash` within `radius` of `time`.
   std::optional<uint64_t> find_only_number(size_t hash, WallTime time, Duration radius) const;
   size_t find_unique(size_t begin, size_t end, Duration radius) const;
+  // True if the payload of `other` begins with this one's, and goes on as the next one, if any, does.
+  bool is_split_copy(size_t position, const MergeWindow& other, size_t other_position, Duration radius) const;
   // `index` is of this window.
   bool continues_alike(UniqueIndex& index, size_t position, UniqueIndex& other_index, size_t other_position) const;
 

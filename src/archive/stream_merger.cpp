@@ -177,6 +177,7 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
     relation.scan_countdown = 0;
     return;
   }
+  relation.has_other_framing |= relation.is_aligned && lane.window.has_other_framing(0, other.window, 0, kNearRadius);
   const bool has_equal_heads =
       std::exchange(relation.is_aligned, false) && lane.window.has_same_payload(0, other.window, 0);
   if (relation.scan_countdown-- > 0) return;
@@ -184,7 +185,10 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
   for (Lane* const searched : {&lane, &other})
     searched->loop_period = searched->window.find_period(kNearRadius).value_or(searched->loop_period);
   const std::optional<Duration> offset = search_offset(lane, other, relation, has_equal_heads);
-  relation.is_same_stream = offset.has_value();
+  relation.is_same_stream = offset && !relation.has_other_framing;
+  for (Lane* const compared : {&lane, &other}) {
+    if (relation.has_other_framing && compared->previous_rival) compared->previous_rival->is_shared = false;
+  }
   if (!offset) return order_late_copy(lane, other, relation);
   relation.offset = *offset;
   lane.has_shared_stream = other.has_shared_stream = true;
@@ -193,7 +197,8 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
 // A standby's recording of a downtime may end before its later input reaches the first payload of `other`. The lack of
 // common payloads then does not prove another stream, so all of `lane` precedes `other`.
 void StreamMerger::order_late_copy(Lane& lane, const Lane& other, Relation& relation) {
-  if (!lane.input->has_never_aired || !lane.has_ended || other.previous_timestamp || other.input->is_start_trimmed)
+  if (relation.has_other_framing || !lane.input->has_never_aired || !lane.has_ended || other.previous_timestamp ||
+      other.input->is_start_trimmed)
     return;
   const size_t last_position = lane.window.get_size() - 1;
   const Duration overlap =
@@ -225,6 +230,7 @@ std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane
     positions = lane.window.find_common_position(other.window, {-measure_offset({0, 0}), kNearRadius});
   if (!positions) return {};
   const MergeWindow::Comparison comparison = lane.window.compare_payloads(other.window, *positions, kNearRadius);
+  relation.has_other_framing |= comparison.has_other_framing;
   if (comparison.has_conflicts || comparison.common_span >= kMinSpanAfterConflicts)
     relation.has_conflicts = comparison.has_conflicts;
   if (relation.has_conflicts) return {};

@@ -105,6 +105,7 @@ class StreamMerger {
     size_t scan_countdown = 0;   // In packets.
     bool is_handover = false;    // The later input began after the earlier one's end, perhaps with a late copy of it.
     bool has_conflicts = false;  // As in MergeWindow::Comparison, by the last conclusive one.
+    bool has_other_framing = false;  // By any comparison. An unshared payload is then no loss of the other input.
   };
 
   bool can_open_next_input() const;

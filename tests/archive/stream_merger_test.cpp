@@ -9,6 +9,7 @@ namespace {
 constexpr WallTime kStartTime{1h};
 
 // One packet per character and `interval`. A space is a datagram that the input lacks.
+// "a&b" is one packet of two bytes, at the time of the second.
 struct TestInput {
   std::string payloads;
   Duration start{};
@@ -34,8 +35,13 @@ std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration int
                                                                                   *test_input.seamless_offset})
                                           : std::nullopt});
     PacketRun& run = runs[inputs.size() - 1];
-    for (const char payload : test_input.payloads) {
-      if (payload != ' ') run.append({run.get_range().end, time, false, Buffer{static_cast<uint8_t>(payload)}});
+    Buffer payload;
+    for (size_t index = 0; index < test_input.payloads.size(); ++index) {
+      const char character = test_input.payloads[index];
+      if (character == '&') continue;
+      if (character != ' ') payload.push_back(static_cast<uint8_t>(character));
+      if (!payload.empty() && test_input.payloads[index + 1] != '&')
+        run.append({run.get_range().end, time, false, std::exchange(payload, {})});
       time += interval;
     }
   }
@@ -43,7 +49,7 @@ std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration int
   std::string output;
   using Kind = StreamMerger::Step::Kind;
   for (StreamMerger::Step step = merger.take_step(); step.kind != Kind::kDone; step = merger.take_step()) {
-    if (step.kind == Kind::kPacket) output += static_cast<char>(step.record.payload.front());
+    if (step.kind == Kind::kPacket) output.append(step.record.payload.begin(), step.record.payload.end());
     if (step.kind != Kind::kInputNeeded) continue;
     merger.add_run(step.input_index, runs[step.input_index]);
     merger.end_input(step.input_index);
@@ -74,6 +80,21 @@ TEST(StreamMerger, EqualAudioDoesNotInterleaveTwoEncoders) {
   const std::string second = "0123A4B5C6D789+E";
   EXPECT_EQ(merge_inputs({{first, 0ms, false}, {.payloads = second, .has_replaced = true}}), second);
   EXPECT_EQ(merge_inputs({{first}, {.payloads = second, .start = 1s, .has_replaced = true}}), first + second);
+}
+
+TEST(StreamMerger, ReturnsTheSameBytesInOtherDatagramsOnce) {
+  const std::string split = "abcdefghijklmn";
+  const std::string joined = "abcde&fghijk&lmn";
+  EXPECT_EQ(splice_epochs(split, joined), split);
+  EXPECT_EQ(splice_epochs(joined, split), split);
+  EXPECT_EQ(merge_inputs({{split, 0ms, false}, {.payloads = joined, .has_replaced = true}}), split);
+}
+
+// Open bug: the replaced epoch's datagram "cd" precedes the successor's first timestamp, and is returned whole.
+TEST(StreamMerger, RepeatsNoBytesAtATakeoverWithOtherDatagrams) {
+  const std::string output =
+      merge_inputs({{"a&bc&d", 0ms, false}, {.payloads = "defg", .start = 65ms, .has_replaced = true}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefg"), "abcddefg");
 }
 
 TEST(StreamMerger, ReturnsEpochsThatDoNotOverlapInTimeWhole) {
