@@ -10,16 +10,20 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
 
       # Unlike a node, a client cannot tell that its feed is off air. Each such feed is one problem of a subscriber.
+      # A publisher exports how many of its problems that would explain.
       - alert: FeedrelayUnhealthy
         expr: >
           feedrelay_healthy == 0 unless feedrelay_draining == 1 unless on (instance) (
             feedrelay_feed_flowing == 0
             and on (feed) feedrelay_feed_off_air == 1
-            and on (instance) feedrelay_role{role=~"publisher|subscriber"}
+            and on (instance) feedrelay_role{role="subscriber"}
             unless on (instance) feedrelay_problems > on (instance) count by (instance) (
-              feedrelay_feed_flowing == 0
-              and on (feed) feedrelay_feed_off_air == 1
-              and on (instance) feedrelay_role{role="subscriber"}
+              feedrelay_feed_flowing == 0 and on (feed) feedrelay_feed_off_air == 1
+            )
+          ) unless on (instance) (
+            feedrelay_problems <= on (instance) (
+              feedrelay_input_feed_idle_problems
+              and on (feed) (feedrelay_feed_off_air == 1 or feedrelay_network_feed_off_air == 1)
             )
           )
         for: 30s

@@ -28,8 +28,9 @@ std::vector<OfferedInput> OfferedInputs::list_offers(Instant now) const {
   const auto is_continued_after = [&](Instant end_time) {
     return std::ranges::any_of(offers_, [&](const OfferedInput& other) {
       // A standby takes over only with input, but an active publisher also continues while its encoder is silent.
-      const Instant active_time =
-          other.input.is_standby ? convert_time(other, other.input.last_packet_time) : other.receive_time;
+      const Instant active_time = other.input.is_standby
+                                      ? convert_time(other, other.input.last_packet_time.value_or(kLongAgo))
+                                      : other.receive_time;
       const bool is_offer_pending = now - std::min(end_time, other.receive_time) < kHandoverTimeout;
       return !other.input.end_time && (active_time > end_time || is_offer_pending);
     });

@@ -168,7 +168,7 @@ void PublishSession::handle_input_end(Instant now, const Result<>& result) {
   end_input(now);
 }
 
-void PublishSession::write_status(const Sample& sample, StatusReport& report) {
+void PublishSession::write_status(const Sample& sample, StatusReport& report) const {
   const StatusSection input = report.get_root().add_section("input");
   input.add_counter("published_packets", "Input packets that were published.", sample.published_packets);
   input.add_counter("keyframes", "Published packets at which a subscription can start.", sample.keyframes);
@@ -178,6 +178,12 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) {
   input.add_counter("discarded_packets", "Packets of a second sender, invalid ones, and those that the kernel dropped.",
                     sample.inputs.losses.discarded_packets);
   write_input_status(sample.inputs, input, report);
+  const auto idle_input_count = std::ranges::count_if(
+      sample.inputs.inputs, [](const auto& status) { return status.state != InputState::kHealthy; });
+  // An active publisher also reports that its feed does not flow.
+  input.add_item("feed", setup_.feed)
+      .add_gauge("idle_problems", "Problems that /health is expected to list if the feed is off air.",
+                 static_cast<double>(idle_input_count + (is_standby(sample.verdict) ? 0 : 1)));
   report.get_root().add_flag("standby", "Whether the publisher waits beside the active one.",
                              is_standby(sample.verdict));
   if (sample.verdict.decision != Decision::kAccepted && !is_standby(sample.verdict)) {
@@ -309,7 +315,7 @@ Instant PublishSession::check_drain(Instant now) {
     if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
     return now + kDrainCheckInterval;
   }
-  if (publisher_.has_paced_input()) {
+  if (publisher_.has_paced_input() || publisher_.has_pending_claim()) {
     end_time_ = now;
     return now + kDrainCheckInterval;
   }

@@ -35,7 +35,7 @@ class PublishSession {
     std::optional<SaverStatus> saving;
   };
 
-  static void write_status(const Sample& sample, StatusReport& report);
+  void write_status(const Sample& sample, StatusReport& report) const;
   Sample take_sample(Instant now) const;
   void handle_verdict(const Verdict& verdict);
   Instant start_unaccepted_input();

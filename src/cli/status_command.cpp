@@ -76,6 +76,8 @@ Result<bool> print_status(const StatusArguments& arguments, const std::string& u
   if (!arguments.node_name.empty() && name != arguments.node_name) {
     return make_error("{} belongs to \"{}\"; run this command on the host of \"{}\"", url, name, arguments.node_name);
   }
+  if (status->at("role") != "gateway" && !arguments.config_path.empty() && arguments.node_name.empty())
+    return make_error("{} belongs to \"{}\"; run this command on a gateway's host, or use --node", url, name);
   if (status->at("role") != "gateway" || !arguments.node_name.empty()) {
     fmt::print("{}", arguments.is_json ? status->dump(2) + "\n" : format_process_status(*status));
     return status->at("healthy").get<bool>();

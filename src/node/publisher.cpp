@@ -137,6 +137,7 @@ class Publisher::State final : public FeedProvider {
                         ? *end_time + kEndAcknowledgementTimeout
                         : kLongAgo);
   }
+  bool has_pending_claim() const { return claim_.has_value(); }
   void announce_stop() {
     request_.is_stopping = true;
     send_request();
@@ -696,6 +697,8 @@ WallTime Publisher::get_timestamp(Instant arrival_time) const {
 Duration Publisher::get_delay() const { return state_->get_stamper().get_delay(); }
 DataRate Publisher::get_bitrate() const { return state_->get_stamper().get_feed().get_parameters().bitrate; }
 bool Publisher::has_paced_input() const { return state_->get_stamper().has_paced_input(); }
+bool Publisher::has_pending_claim() const { return state_->has_pending_claim(); }
+
 void Publisher::announce_stop() { state_->announce_stop(); }
 void Publisher::finish(Instant now, bool has_input_failed) { state_->finish(now, has_input_failed); }
 Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }

@@ -69,6 +69,9 @@ class Publisher final : public Node {
   bool has_paced_input() const;
   // Announces that finish follows shortly. A successor is then queued instead of refused.
   void announce_stop();
+  // True for at most two standby timeouts, or a round trip plus one. An ingest may already count this publisher as the
+  // active one, and needs its end, so call `finish` only afterwards.
+  bool has_pending_claim() const;
   // Announces that no packet follows, so that a successor is accepted at once. Repairs go on. The feed goes off air,
   // unless `has_input_failed`: that is an outage.
   void finish(Instant now, bool has_input_failed = false);

@@ -9,6 +9,7 @@ void UnairedInputTracker::note_standby_reply(Instant reply_time, const Publisher
   if (reply_time <= standby_reply_time_) return;
   standby_reply_time_ = reply_time;
   standby_activity_ = {};
+  has_unfinished_active_ = view.active && !view.active->is_finished;
 }
 
 void UnairedInputTracker::update_input(Instant now, Duration timeout, const PublishRequest& request, bool is_standby,
@@ -19,10 +20,14 @@ void UnairedInputTracker::update_input(Instant now, Duration timeout, const Publ
       now - std::max(request.acceptance_time, *activity.first_packet_time) > timeout) {
     // Without an acceptance there is no term, whose ID would name the run.
     const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(seed_);
-    input = UnairedInput{run_id, *activity.first_packet_time, *activity.last_packet_time, end_time, is_standby};
+    input = UnairedInput{run_id, activity.first_packet_time, activity.last_packet_time, end_time, is_standby};
   } else if (is_standby && input && active_heard_time_ < input->last_packet_time) {
     // No publisher has followed this input, and the ingests accept no end from a standby.
     input->end_time = end_time;
+  } else if (is_standby && end_time && has_unfinished_active_ && standby_reply_time_ - active_heard_time_ > timeout &&
+             *end_time - standby_reply_time_ < timeout) {
+    // The active publisher is lost, so this one is the feed's last.
+    input = UnairedInput{.run_id = mix_bits(seed_), .end_time = end_time, .is_standby = true};
   } else {
     input.reset();
   }

@@ -23,6 +23,7 @@ class UnairedInputTracker {
   PublisherActivity standby_activity_;  // Since `standby_reply_time_`.
   Instant standby_reply_time_ = kLongAgo;
   Instant active_heard_time_ = kLongAgo;  // When an ingest last heard the active publisher.
+  bool has_unfinished_active_ = false;    // In the last reply.
 };
 
 }  // namespace feedrelay

@@ -61,6 +61,24 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: '{alertname="FeedrelayUnhealthy"}', value: 1 }]
 
+  - name: a feed that is off air hides no other problem of its publisher, and its standby raises no alert
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_off_air{instance="edge", feed="match"}', values: 1x20 }
+      - { series: 'feedrelay_feed_flowing{instance="main", feed="match"}', values: 0x20 }
+      - { series: 'feedrelay_role{instance="main", role="publisher"}', values: 1x20 }
+      - { series: 'feedrelay_healthy{instance="main"}', values: 0x20 }
+      - { series: 'feedrelay_problems{instance="main"}', values: 2x8 3x12 }
+      - { series: 'feedrelay_input_feed_idle_problems{instance="main", feed="match"}', values: 2x20 }
+      - { series: 'feedrelay_healthy{instance="standby"}', values: 0x20 }
+      - { series: 'feedrelay_problems{instance="standby"}', values: 1x20 }
+      - { series: 'feedrelay_input_feed_idle_problems{instance="standby", feed="match"}', values: 1x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="FeedrelayUnhealthy", instance="main"}', value: 1 }]
+
   - name: every other rule fires on its condition
     interval: 15s
     input_series:

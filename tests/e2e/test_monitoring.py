@@ -82,6 +82,14 @@ def test_status_shows_the_whole_network_from_any_gateway(network, live_feed):
     assert {path["state"] for path in view["paths"] if path["to"] == "west"} == {"down"}
 
 
+def test_the_status_of_the_network_fails_if_another_role_has_the_gateways_address(network):
+    network.start_nodes("edge-1")
+    path = network.directory / "other-host.toml"
+    swapped_ports = {":7903": ":7905", ":7905": ":7903"}
+    path.write_text(re.sub(":790[35]", lambda match: swapped_ports[match[0]], network.config_path.read_text()))
+    assert 'belongs to "edge-1"' in run_feedrelay("status", "--config", path, expected_status=1).stderr
+
+
 def test_status_names_what_is_wrong_with_its_arguments(network):
     for arguments in [[], ["ftp://localhost"], ["http://localhost:1/metrics"]]:
         assert "http://HOST:PORT" in run_feedrelay("status", *arguments, expected_status=2).stderr

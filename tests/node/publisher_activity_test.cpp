@@ -68,6 +68,25 @@ TEST_F(PublisherActivityTest, AnOrderlyExitEndsTheFeed) {
   EXPECT_EQ(get_publisher_state(), kStopped);
 }
 
+TEST_F(PublisherActivityTest, AStandbyThatIsStoppedDuringItsClaimEndsTheFeed) {
+  standby_.is_standby = true;
+  start_publisher(standby_);
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(200ms);
+  // A claim is pending for less than kPacketInterval.
+  for (int count = 0; count < 20'000 && !standby_.publisher->has_pending_claim(); ++count) network_.run_for(100us);
+  ASSERT_TRUE(standby_.publisher->has_pending_claim());
+  standby_.publisher->announce_stop();
+  while (standby_.publisher->has_pending_claim() || standby_.publisher->has_paced_input()) network_.run_for(20ms);
+  finish_publisher(standby_);
+  while (network_.get_time() < standby_.publisher->get_drain_time()) network_.run_for(20ms);
+  standby_.publisher->close();
+  expect_whole_stream();
+  const std::vector<PublisherStatus> publishers = get_ingest_status(kIngest0).publishers;
+  EXPECT_EQ(std::ranges::count(publishers, kStopped, &PublisherStatus::state), 2);
+}
+
 class UnairedEndTest : public StandbyTest {
  protected:
   UnairedEndTest() : StandbyTest({.has_standby = false}) {
@@ -88,7 +107,7 @@ class UnairedEndTest : public StandbyTest {
   void expect_standby_input_offered() {
     const UnairedInput input = standby_.publication->unaired_input.value_or(UnairedInput{});
     EXPECT_TRUE(input.is_standby && !input.end_time);
-    EXPECT_LT(network_.get_time() - input.last_packet_time, 200ms);
+    EXPECT_LT(network_.get_time() - input.last_packet_time.value_or(kLongAgo), 200ms);
   }
   static bool is_end_offered(const PublisherHost& host) {
     const std::optional<UnairedInput>& input = host.publication->unaired_input;
@@ -131,6 +150,19 @@ TEST_F(UnairedEndTest, AStandbyThatStartsDuringTheOutagePreventsTheEndOfTheFeed)
   finish_publisher(main_);
   encode_for(4s);
   expect_standby_input_offered();
+}
+
+TEST_F(UnairedEndTest, AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIsLost) {
+  start_standby();
+  network_.run_for(5s);
+  finish_publisher(standby_);
+  EXPECT_FALSE(is_end_offered(standby_));
+  kill_publisher(standby_);
+  kill_publisher(main_);
+  start_publisher(standby_);
+  network_.run_for(5s);
+  finish_publisher(standby_);
+  EXPECT_TRUE(is_end_offered(standby_));
 }
 
 TEST_F(UnairedEndTest, AStandbyOffersNothingOnceTheActivePublisherIsHeardAgain) {
