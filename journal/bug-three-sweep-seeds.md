@@ -10,7 +10,7 @@
 | 5001622 | 15 packets missed | All paths are cut for 0.6 s, under 0.8 s after a join | 0 of 60 |
 | 5001003 | None missed, but saving takes 6 s | One path loses 90%, an ingest pauses, and one of two uplinks is cut in reverse | 31 of 36 |
 
-**Cause.** The first two are not traced. The third is the [limit of four paths](bug-uplink-pairs-exceed-path-limit.md).
+**Cause.** The first two have [different causes](bug-sweep-seeds-miss-packets.md). The third is the [limit of four paths](bug-uplink-pairs-exceed-path-limit.md).
 
 **Fix.** None was attempted for the first two.
 

@@ -187,25 +187,37 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time) checkpoints_.pop_front();
 }
 
+Instant StandbyMonitor::find_resume_time(const InputHistory& history, const Match& match, Duration delay) const {
+  const Checkpoint& checkpoint = match.checkpoint;
+  // In a loop, `history` may hold only a later pass.
+  if (history.find_unique_index(checkpoint.fingerprint) != match.input_index) return checkpoint.time;
+  const auto next = history.find_position(checkpoint.fingerprint, checkpoint.time);
+  if (!next || *next == history.end()) return checkpoint.time;
+  const Instant resume_time = std::min((*next)->arrival_time - input_lag_, match.next_checkpoint_time);
+  return resume_time - checkpoint.time >= get_standby_timeout(delay) / 2 ? resume_time : checkpoint.time;
+}
+
 // Counts the packets between checkpoints in both inputs. A checkpoint waits until this publisher may have its packet.
 void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay) {
   // A later copy has later slots, but the cut must reach the subscribers before its own slot.
   const Instant oldest_loss_time = view_time_ - std::min(delay / 2 + input_lag_, delay * 3 / 4);
   const Instant due_time = view_time_ - get_standby_timeout(delay) / 4 - input_lag_;
-  if (input_loss_ && input_loss_->time < oldest_loss_time) input_loss_.reset();
+  if (input_loss_ && input_loss_time_ < oldest_loss_time) input_loss_.reset();
   for (const Checkpoint& checkpoint : checkpoints_) {
     if (checkpoint.end < compared_end_ || checkpoint.time > due_time) continue;
     compared_end_ = checkpoint.end + 1;
     const std::optional<uint64_t> index = history.find_unique_index(checkpoint.fingerprint);
     has_lost_match_ = last_match_ && !index;
+    if (last_match_) last_match_->next_checkpoint_time = std::min(last_match_->next_checkpoint_time, checkpoint.time);
     if (!index) continue;
     const std::optional<Match> previous = std::exchange(last_match_, Match{checkpoint, *index});
     if (!previous || *index <= previous->input_index) continue;
     const uint64_t own_count = *index - previous->input_index;
     const uint64_t active_count = checkpoint.end - previous->checkpoint.end;
     if (own_count < active_count) own_loss_time_ = view_time_;
-    if (own_count > active_count && !input_loss_ && previous->checkpoint.time > oldest_loss_time)
-      input_loss_ = previous->checkpoint;
+    if (own_count <= active_count || input_loss_) continue;
+    input_loss_time_ = find_resume_time(history, *previous, delay);
+    if (input_loss_time_ > oldest_loss_time) input_loss_ = previous->checkpoint;
   }
 }
 
@@ -314,6 +326,10 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
     return Takeover{EpochCut{checkpoint.epoch, checkpoint.end, checkpoint.timestamp, true}, checkpoint, *position,
                     std::max((*position - 1)->arrival_time, checkpoint.time - transit - kMaxBackdating)};
   };
+  // After a pause of more than `delay`, `checkpoints_` has only later ones.
+  if (input_loss_ && input_loss_->end < checkpoints_.front().end) {
+    if (auto takeover = find_seamless_cut(*input_loss_, false)) return *takeover;
+  }
   auto chosen = checkpoints_.rbegin();
   while (chosen + 1 != checkpoints_.rend() && !is_safe_cut(*chosen, delay)) ++chosen;
   // A datagram that only one publisher has received spoils the fingerprints after it.

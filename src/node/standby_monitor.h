@@ -58,6 +58,7 @@ class StandbyMonitor {
   struct Match {
     Checkpoint checkpoint;
     uint64_t input_index = 0;
+    Instant next_checkpoint_time = kNever;  // Whether that one has matched or not.
   };
   struct QueueEstimate {
     Duration delay{};        // Smoothed.
@@ -92,6 +93,8 @@ class StandbyMonitor {
   bool defer_takeover(Instant now, const InputHistory& history, Duration delay,
                       std::optional<Instant> missing_copy_time);
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
+  // The end of a pause of both inputs directly after `match`. Without one, the time of its checkpoint.
+  Instant find_resume_time(const InputHistory& history, const Match& match, Duration delay) const;
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
   void measure_congestion(QueueEstimate& queue, Duration queue_delay, Duration elapsed, Duration delay) const;
@@ -153,6 +156,7 @@ class StandbyMonitor {
   bool has_lost_match_ = false;           // The input has matched a checkpoint, but not the last one that was compared.
   std::optional<Checkpoint> input_loss_;  // After it, the active publisher's input lacks packets that this one has.
   Instant own_loss_time_ = kLongAgo;      // The reverse.
+  Instant input_loss_time_ = kLongAgo;    // That of `input_loss_`, or the end of a pause of both inputs after it.
 };
 
 }  // namespace feedrelay

@@ -161,6 +161,24 @@ TEST_F(StandbyTest, DoesNotTakeOverWhileTheSharedEncoderPauses) {
   EXPECT_EQ(standby_.acceptance_count, 0);
 }
 
+class ResumedEncoderTest : public testing::WithParamInterface<Duration>, public StandbyTest {};
+INSTANTIATE_TEST_SUITE_P(Pauses, ResumedEncoderTest, testing::Values(1s, 2s, 3s, 10s));
+
+TEST_P(ResumedEncoderTest, FillsADropoutOfTheActiveInputDirectlyAfterThePause) {
+  const auto create_input = [](uint64_t resume_number) {
+    return
+        [=](uint64_t number) { return number < 400 || number >= resume_number ? std::optional(number) : std::nullopt; };
+  };
+  const uint64_t paused_count = GetParam() / kPacketInterval;
+  standby_.encoder.get_payload = create_input(400 + paused_count);
+  main_.encoder.get_payload = create_input(460 + paused_count);
+  encode_for(GetParam() + 5s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.size(), 1000);
+  EXPECT_EQ(gap_count_, 0);
+  EXPECT_TRUE(are_payloads_ascending());
+}
+
 TEST_F(StandbyTest, AStandbyWithoutInputLeavesTheFeedToAnInterruptedPublisher) {
   encode_for(2s);
   standby_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
