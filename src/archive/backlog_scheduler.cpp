@@ -12,6 +12,7 @@ constexpr Duration kRecentPacketAge = 5s;
 constexpr Duration kLateOverdueAge = 3s;
 // Archives are reachable for about this long before they have answered: a handshake, an offer and an update interval.
 constexpr Duration kReconnectTime = 1s;
+constexpr Duration kMaxHandshakeSpread = 2500ms;
 
 }  // namespace
 
@@ -38,7 +39,13 @@ std::optional<Duration> BacklogScheduler::measure_live_lag(Instant now, std::spa
 }
 
 void BacklogScheduler::update(Instant now, std::span<const ArchiveView> archives, bool has_archives) {
-  if (!has_archives) outage_time_ = now - kReconnectTime;
+  if (archives.empty()) isolation_time_ = now;
+  if (!has_archives) {
+    outage_time_ = now - kReconnectTime;
+    // The first connection shows that a cut has ended. The other handshakes may have lost a datagram.
+    if (now - isolation_time_ < kMaxHandshakeSpread)
+      outage_time_ = std::min(outage_time_, isolation_time_ - kReconnectTime / 2);
+  }
   BacklogLimiter::Sample sample{.has_backlog = has_backlog(now),
                                 .has_archives = has_archives,
                                 .live_lag = measure_live_lag(now, archives),

@@ -33,6 +33,7 @@ class BacklogScheduler {
 
   const Spool& spool_;
   BacklogLimiter limiter_;
+  Instant isolation_time_ = kLongAgo;    // When no archive was last connected.
   Instant outage_time_ = kLongAgo;       // When too few archives were last reachable.
   Instant live_outage_time_ = kLongAgo;  // When the live path last reached none.
 };
