@@ -13,7 +13,11 @@
 **Fix.** An ingest says whether it had all packets to search. Each ingest gets the first probe until it has answered it. While an ingest
 may hold the predecessor's packets, every successor waits for such a result or for all ingests, up to a third of the delay and 1 s.
 
-**Tests.** `SlowIngestOverlapTest`, `LateIngestsOverlapTest`, `RepeatedOverlapTest.AnOverlapAirsOnceAfterALateProbeResult`,
+After their stop, the ingests also answered with a busy cookie, and the successor then waited 1 s, in which the overlap expired. Publishers now
+retransmit after 100 ms.
+
+**Tests.** `RepeatedOverlapTest.AnOverlapAirsOnceAfterAStallOfTheIngests`,
+`SlowIngestOverlapTest`, `LateIngestsOverlapTest`, `RepeatedOverlapTest.AnOverlapAirsOnceAfterALateProbeResult`,
 `HandoverTest.ALaterCopyThatBeginsAfterAQueuedSuccessorsAcceptanceRepeatsNoPayload`, and `UnansweredProbeTest` for the cost.
 
 **Cost.** If the ingest with the packets has failed, the successor's first packets spend that timeout out of their delay.

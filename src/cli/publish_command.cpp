@@ -6,6 +6,7 @@
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
 #include "cli/publish_session.h"
+#include "runtime/port_retry.h"
 #include "runtime/signal_watcher.h"
 
 namespace feedrelay {
@@ -37,6 +38,13 @@ Result<InputGroupOptions> load_input_options(const PublishArguments& arguments, 
   return options;
 }
 
+Result<> wait_for_admin_port(const SocketAddress& address) {
+  return retry_while_port_is_in_use([&]() -> Result<> {
+    if (!is_tcp_port_in_use(address)) return {};
+    return make_error("cannot listen on the admin address {}: {}", address.to_string(), describe_errno(EADDRINUSE));
+  });
+}
+
 ExitStatus run_publish(const PublishArguments& arguments) {
   exit_on_stop_signals();
   for (const int number : {SIGUSR1, SIGUSR2}) SignalWatcher::queue_signal(number);
@@ -44,6 +52,8 @@ ExitStatus run_publish(const PublishArguments& arguments) {
   const Result<InputGroupOptions> inputs =
       setup.and_then([&](const ClientSetup& loaded) { return load_input_options(arguments, loaded); });
   if (!inputs) return report_setup_failure(inputs.error());
+  if (const Result<> result = wait_for_admin_port(setup->admin_address); !result)
+    return report_setup_failure(result.error());
   const Result<std::unique_ptr<ClientNetwork>> live_network = ClientNetwork::open(setup->interfaces);
   const Result<std::unique_ptr<ClientNetwork>> bulk_network = ClientNetwork::open(setup->interfaces);
   if (!live_network || !bulk_network) {

@@ -90,7 +90,7 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this),
                   .on_tentative_packet = std::bind_front(&PublishSession::write_tentative_packet, this),
                   .get_input_delay = [this] { return inputs_.get_receive_delay(); }}),
-      input_start_timer_(loop_, [this](Instant) { return start_unaccepted_input(); }),
+      input_start_timer_(loop_, [this](Instant now) { return start_unaccepted_input(now); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
 
 Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesystem::path& spool_root,
@@ -226,7 +226,9 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
   setup_.events.write_event("ready", {{"epoch", static_cast<uint64_t>(publisher_.get_epoch())}});
 }
 
-Instant PublishSession::start_unaccepted_input() {
+Instant PublishSession::start_unaccepted_input(Instant now) {
+  // Input that arrives before the predecessor's end does not air, and a pipe can keep it until then.
+  if (publisher_.is_predecessor_stopping()) return now + kDrainCheckInterval;
   if (!was_accepted_ && !end_time_) inputs_.start_before_acceptance(publisher_.get_bitrate());
   return kNever;
 }

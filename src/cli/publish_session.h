@@ -38,7 +38,7 @@ class PublishSession {
   void write_status(const Sample& sample, StatusReport& report) const;
   Sample take_sample(Instant now) const;
   void handle_verdict(const Verdict& verdict);
-  Instant start_unaccepted_input();
+  Instant start_unaccepted_input(Instant now);
   void handle_signal(Instant now, int signal_number);
   void handle_input_end(Instant now, const Result<>& result);
   void end_input(Instant end_time);

@@ -16,7 +16,6 @@ constexpr Duration kMinFirstInterval = 30ms;
 constexpr Duration kMaxFirstInterval = 80ms;
 constexpr Duration kSlowInterval = 400ms;
 constexpr std::array<Duration, 3> kSlowProbeIntervals{120ms, 300ms, 500ms};
-constexpr Duration kBusyInterval = 1s;
 constexpr int kRetransmissionsBeforeBackoff = 2;
 constexpr int kMaxBackoffExponent = 8;
 
@@ -32,6 +31,7 @@ DialHandshake::DialHandshake(Instant now, const Environment& environment, Connec
       start_time_(now),
       expiry_time_(now + options.handshake_timeout),
       max_interval_(options.max_retransmission_interval),
+      busy_interval_(options.busy_retransmission_interval),
       retransmits_slowly_(options.retransmits_slowly),
       rotates_paths_(options.rotates_paths),
       first_path_index_(options.worker_index),
@@ -142,7 +142,7 @@ void DialHandshake::start_flight(Instant now, Flight flight) {
 }
 
 Duration DialHandshake::compute_interval() const {
-  if (is_peer_busy_) return kBusyInterval;
+  if (is_peer_busy_) return busy_interval_;
   if (retransmits_slowly_ && is_probe_) return kSlowProbeIntervals[std::min<size_t>(retransmission_count_, 2)];
   if (retransmits_slowly_) return retransmission_count_ == 0 ? kSlowInterval / 2 : kSlowInterval;
   const Duration first_interval =

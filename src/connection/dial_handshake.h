@@ -74,6 +74,7 @@ class DialHandshake {
   std::optional<Duration> round_trip_time_;
   int retransmission_count_ = 0;
   Duration max_interval_;
+  Duration busy_interval_;
   bool retransmits_slowly_;
   bool rotates_paths_;
   size_t first_path_index_;  // Of the rotation, modulo the number of paths. A subscriber's worker index is random.

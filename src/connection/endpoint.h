@@ -18,6 +18,7 @@ struct DialOptions {
   Duration handshake_timeout = 5s;
   // Bounds the time to reach a node that has just restarted, or has become reachable again.
   Duration max_retransmission_interval = 400ms;
+  Duration busy_retransmission_interval = 1s;  // After a busy cookie.
   // For a dial that can wait. Thousands may be pending at once when a node stalls.
   bool retransmits_slowly = false;
   // For a dial that has other peers to try. Once the silence suggests overload, each retransmission takes one path.

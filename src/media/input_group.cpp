@@ -3,10 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "media/rtp_reorder_buffer.h"
-#include "runtime/clock.h"
+#include "runtime/port_retry.h"
 
 namespace feedrelay {
 namespace {
@@ -15,9 +14,6 @@ constexpr Duration kTsReportInterval = 5s;
 constexpr Duration kStallCheckInterval = 20ms;
 // A library holds a packet longer if it has travelled faster than the first one of its connection.
 constexpr Duration kReceiveDelayMargin = 100ms;
-// A stopped publisher keeps its ports for its receive delay.
-constexpr Duration kPortTimeout = 10s;
-constexpr Duration kPortRetryInterval = 20ms;
 // The part of the delay that is reserved for the input timeout and the delivery of the backup's packets.
 constexpr Duration kFailoverMargin = 500ms;
 
@@ -30,17 +26,6 @@ Result<> check_options(const InputGroupOptions& options) {
   if (options.mode == InputMode::kMerge && rtp_count != RtpMerger::kLegCount)
     return make_error("--input-mode merge needs two rtp:// inputs, and has {}", rtp_count);
   return {};
-}
-
-Result<std::unique_ptr<Input>> open_input_with_retries(const Url& url, EventLoop& loop, InputListener& listener) {
-  const Instant deadline = read_monotonic_clock() + kPortTimeout;
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    Result<std::unique_ptr<Input>> input = open_input(url, loop, listener);
-    if (input || !input.error().message.ends_with(describe_errno(EADDRINUSE)) || read_monotonic_clock() >= deadline)
-      return input;
-    if (is_first_attempt) spdlog::warn("{}; retrying for {} s", input.error().message, kPortTimeout / 1s);
-    std::this_thread::sleep_for(kPortRetryInterval);
-  }
 }
 
 const char* get_reason_name(SwitchReason reason) {
@@ -67,9 +52,10 @@ Result<> InputGroup::open_inputs(EventLoop& loop) {
   if (Result<> checked = check_options(options_); !checked) return checked;
   for (const Url& url : options_.urls) {
     Member& member = members_.emplace_back(*this, members_.size());
-    Result<std::unique_ptr<Input>> input = open_input_with_retries(url, loop, member);
-    if (!input) return tl::unexpected(input.error().add_context("--input " + url.to_string()));
-    member.input = std::move(*input);
+    const Result<> opened = retry_while_port_is_in_use([&] {
+      return open_input(url, loop, member).map([&](std::unique_ptr<Input> input) { member.input = std::move(input); });
+    });
+    if (!opened) return tl::unexpected(opened.error().add_context("--input " + url.to_string()));
     if (options_.urls.size() > 1) member.input->allow_restart();
   }
   return {};

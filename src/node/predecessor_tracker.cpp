@@ -34,6 +34,13 @@ std::optional<uint16_t> PredecessorTracker::find_next_rtp_sequence() const {
   return end ? std::optional(get_rtp_sequence(end->epoch, end->end)) : std::nullopt;
 }
 
+bool PredecessorTracker::is_stopping() const {
+  return std::ranges::any_of(sessions_, [](const auto& session) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    return reply && reply->verdict.reason == "feed_in_use" && reply->view.active && reply->view.active->is_stopping;
+  });
+}
+
 bool PredecessorTracker::has_later_end(const PublishReply& reply) const {
   return !followed_ || (reply.predecessor && reply.predecessor->position.is_after(followed_->position));
 }

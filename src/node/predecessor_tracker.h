@@ -18,6 +18,8 @@ class PredecessorTracker {
   // The last packet that any ingest has from another publisher.
   std::optional<LastPacket> find_last_packet() const;
   std::optional<uint16_t> find_next_rtp_sequence() const;
+  // As Publisher::is_predecessor_stopping.
+  bool is_stopping() const;
 
   // The publisher goes on the air after `last`, and continues its RTP sequence numbers.
   void follow_packet(const std::optional<LastPacket>& last) { followed_ = last; }

@@ -273,9 +273,9 @@ struct PublishReply {
   std::optional<Duration> predecessor_age;
   std::optional<LastPacket> predecessor;  // Until the ingest has a packet of this publisher.
   Instant send_time;
-  PublisherView view;                          // The active publisher gets only `has_standby`.
-  std::optional<Coverage> coverage;            // For a standby: of all gateways, in the epoch of the active publisher.
-  Term highest_term;                           // That the ingest has ever known.
+  PublisherView view;                // The active publisher gets only `has_standby`, and a queued one only `active`.
+  std::optional<Coverage> coverage;  // For a standby: of all gateways, in the epoch of the active publisher.
+  Term highest_term;                 // That the ingest has ever known.
   std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
   bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.

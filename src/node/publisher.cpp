@@ -24,6 +24,8 @@ constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kEndAcknowledgementTimeout = 2s;
 constexpr Duration kReviewInterval = 20ms;
+// An ingest has few diallers, and is busy after a stall only until it has read its socket.
+constexpr Duration kBusyRetransmissionInterval = 100ms;
 // A publisher that is replaced again and again waits ever longer before it replaces one that works in part.
 constexpr Duration kMinDampingTime = 500ms;
 constexpr Duration kMaxDampingTime = 10min;
@@ -143,6 +145,7 @@ class Publisher::State final : public FeedProvider {
     send_request();
     review_time_ = kLongAgo;
   }
+  bool is_predecessor_stopping() const { return predecessor_.is_stopping(); }
   void finish(Instant now, bool has_input_failed) {
     if (awaits_numbering_) start_numbering(now);
     if (awaits_handover_) complete_handover(now);
@@ -194,8 +197,9 @@ class Publisher::State final : public FeedProvider {
   void open_sessions() {
     ReferenceClock* const clock = options_.publication != nullptr ? &stamper_.get_publication().clock : nullptr;
     for (const NodeContact& ingest : options_.ingests) {
-      sessions_.push_back(std::make_unique<PublisherSession>(
-          endpoint_, scheduler_, make_dial_options(ingest, 0, environment_.uplinks), clock));
+      DialOptions options = make_dial_options(ingest, 0, environment_.uplinks);
+      options.busy_retransmission_interval = kBusyRetransmissionInterval;
+      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_, std::move(options), clock));
     }
   }
 
@@ -700,6 +704,7 @@ bool Publisher::has_paced_input() const { return state_->get_stamper().has_paced
 bool Publisher::has_pending_claim() const { return state_->has_pending_claim(); }
 
 void Publisher::announce_stop() { state_->announce_stop(); }
+bool Publisher::is_predecessor_stopping() const { return state_->is_predecessor_stopping(); }
 void Publisher::finish(Instant now, bool has_input_failed) { state_->finish(now, has_input_failed); }
 Instant Publisher::get_drain_time() const { return state_->get_drain_time(); }
 void Publisher::close() { state_->close(); }

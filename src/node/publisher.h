@@ -72,6 +72,8 @@ class Publisher final : public Node {
   // True for at most two standby timeouts, or a round trip plus one. An ingest may already count this publisher as the
   // active one, and needs its end, so call `finish` only afterwards.
   bool has_pending_claim() const;
+  // True while an ingest queues this publisher behind one that has called announce_stop.
+  bool is_predecessor_stopping() const;
   // Announces that no packet follows, so that a successor is accepted at once. Repairs go on. The feed goes off air,
   // unless `has_input_failed`: that is an outage.
   void finish(Instant now, bool has_input_failed = false);

@@ -159,6 +159,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       reply.view = gate_.views_.get_view(now, request.feed);
       reply.highest_term = gate_.views_.get_highest_term(request.feed);
       reply.has_gateway = gate_.views_.has_gateway(now, request.feed);
+    } else if (reply.verdict.decision == Decision::kQueued) {
+      reply.view.active = gate_.views_.get_view(now, request.feed).active;
     }
     if (link) {
       // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
@@ -183,7 +185,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (const std::optional<InputProbes>& probes = new_request->probes)
         reply.probe_result = search_probes(now, *probes, reply);
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
-    } else if (reply.view.active) {
+    } else if (is_standby && reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
     }
     connection->send_message(path_index, encode_message(reply));

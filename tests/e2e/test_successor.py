@@ -2,9 +2,11 @@
 
 import subprocess
 import time
+import urllib.request
 
 import pytest
-from local_network import LocalNetwork, read_events, wait_until
+from local_network import FEEDRELAY, LocalNetwork, read_events, wait_until
+from media_tools import encode_clip
 from test_archive import Recording
 
 
@@ -34,3 +36,59 @@ def test_a_successor_waits_until_the_stopped_input_is_read(
     time.sleep(0.2)
     start_publisher("successor", successor_port)
     assert network.processes["publisher"].wait(30) == 0
+
+
+def test_a_successor_publishes_its_whole_pipe_after_a_stopping_publisher(network: LocalNetwork) -> None:
+    recording = Recording(network)
+    clip = encode_clip(network.directory / "clip.ts", duration_s=3).read_bytes()
+    network.start_nodes()
+    arguments = [
+        "publish",
+        "--profile",
+        recording.venue,
+        "--feed",
+        "feed-0",
+        "--spool-dir",
+        network.directory / "spool",
+    ]
+    url = f"rist://@{network.host}:7992?buffer=2000"
+    network.start_process("publisher", *arguments, "--events", recording.events_path, "--input", url)
+    wait_until(lambda: read_events(recording.events_path, "ready"), "the publisher is ready")
+    sender = ["ristsender", "-i", "udp://@%s:%d" % recording.input_address, "-o", f"rist://{network.host}:7992"]
+    network.processes["encoder"] = subprocess.Popen(sender)
+    wait_until(lambda: recording.send_packets(10) or read_events(recording.events_path, "saved"), "packets are saved")
+    network.processes["publisher"].terminate()
+    with subprocess.Popen(["cat", network.directory / "clip.ts"], stdout=subprocess.PIPE) as writer:
+        successor = subprocess.Popen([FEEDRELAY, *arguments, "--input", "-"], stdin=writer.stdout)
+        network.processes["successor"] = successor
+        wait_until(lambda: recording.send_packets(10) or successor.poll() is not None, "the successor has exited", 30)
+    assert successor.returncode == 0
+    assert recording.replay_bytes().endswith(clip)
+
+
+def test_a_successor_waits_for_the_admin_port(network: LocalNetwork) -> None:
+    recording = Recording(network)
+    network.start_nodes()
+    arguments = [
+        "publish",
+        "--profile",
+        recording.venue,
+        "--feed",
+        "feed-0",
+        "--spool-dir",
+        network.directory / "spool",
+    ]
+    arguments += ["--events", recording.events_path, "--input", "udp://%s:%d" % recording.input_address]
+    arguments += ["--admin", f"{network.host}:7996"]
+    network.start_process("publisher", *arguments)
+    wait_until(lambda: read_events(recording.events_path, "ready"), "the publisher is ready")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener.open(f"http://{network.host}:7996/status").read()  # Leaves a connection in TIME_WAIT.
+    recording.send_packets(10)
+    network.processes["publisher"].terminate()
+    successor = network.start_process("successor", *arguments)
+    wait_until(
+        lambda: len(read_events(recording.events_path, "ready")) == 2 or successor.poll() is not None,
+        "the successor is ready",
+    )
+    assert successor.poll() is None, network.read_log("successor")

@@ -326,6 +326,17 @@ TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateProbeResult) {
   expect_whole_stream(620ms);
 }
 
+// The ingests answer the flights that have waited in their sockets with busy cookies.
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterAStallOfTheIngests) {
+  start_handover();
+  cut_off_successor_for(1s);
+  for (const HostId ingest : {kIngest0, kIngest1}) set_input_wait(ingest, 1s);
+  encode_for(300ms);
+  for (const HostId ingest : {kIngest0, kIngest1}) set_input_wait(ingest, 0s);
+  encode_for(2s);
+  expect_whole_stream(620ms);
+}
+
 // The parameters are the slow ingest and its one-way delay. Only one ingest holds the predecessor's packets.
 class SlowIngestOverlapTest : public RepeatedOverlapTest,
                               public testing::WithParamInterface<std::tuple<HostId, Duration>> {

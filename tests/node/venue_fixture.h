@@ -141,6 +141,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     const Environment environment = create_environment(host, make_node_identity(config_->nodes[index].name));
     host.node = &relays_.emplace_back(std::vector{environment}, config_, nullptr).get_worker(0);
   }
+  void set_input_wait(HostId id, Duration wait) { relay_hosts_.at(id - kIngest0)->input_wait = wait; }
   void restart_ingest(HostId id) {
     restart_relay(id);
     ingest_indexes_.at(id - kIngest0) = relays_.size() - 1;
