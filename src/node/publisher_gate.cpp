@@ -309,9 +309,16 @@ bool PublisherGate::is_awaiting_redial(Instant now, const Session& session) cons
   return is_view_unconfirmed(now, session) && now < session.connection->get_environment().start_time + timeout;
 }
 
+bool PublisherGate::has_starting_publisher(Instant now, const std::string& feed) const {
+  const Session* const incumbent = find_publisher(feed);
+  return incumbent != nullptr && incumbent->request.term.number == 0 && !incumbent->is_finished() &&
+         !is_view_unconfirmed(now, *incumbent) && now < incumbent->acceptance_time + kPublisherTimeout;
+}
+
 bool PublisherGate::must_stand_by(Instant now, const Session& session) const {
   const PublishRequest& request = session.request;
   if (request.is_standby) return true;
+  if (request.is_claim && !request.replaced_epoch && has_starting_publisher(now, request.feed)) return true;
   // Both publishers of that view may have died, and a standby would discard its input up to a keyframe.
   if (is_view_unconfirmed(now, session)) return false;
   const PublisherView view = views_.get_view(now, request.feed);

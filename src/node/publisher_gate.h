@@ -65,6 +65,8 @@ class PublisherGate {
   bool is_view_unconfirmed(Instant now, const Session& session) const;
   // True while `session` waits for the publishers of an unconfirmed view to redial.
   bool is_awaiting_redial(Instant now, const Session& session) const;
+  // True if a publisher of `feed` has just been accepted. No view names it until its request has a term.
+  bool has_starting_publisher(Instant now, const std::string& feed) const;
   bool must_stand_by(Instant now, const Session& session) const;
   // Empty unless another publisher, at any ingest, keeps the one of `session` out.
   std::optional<Verdict> check_rivals(Instant now, const Session& session) const;

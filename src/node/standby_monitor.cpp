@@ -282,9 +282,22 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
   if (!is_active_stale_ && !has_possible_dropout_) has_same_stream_ = lag.has_value();
 }
 
+bool StandbyMonitor::needs_recording_without_active(Instant now, Duration delay) {
+  const Duration silence = view_time_ - (active_ ? active_->heard_time : first_view_time_);
+  const bool has_no_active =
+      active_ ? active_->is_finished || silence > kRedialTimeout + delay : silence > kRedialTimeout;
+  // After the outage, the takeover waits for a redial and for a keyframe.
+  const bool is_recording = now < outage_time_ + kRedialTimeout + delay &&
+                            (!active_ || active_->is_finished || active_->heard_time < outage_time_);
+  if ((!has_no_active && !is_recording) || now - view_time_ <= round_trip_ + 2 * get_standby_timeout(delay))
+    return is_recording;
+  outage_time_ = now;
+  return true;
+}
+
 // A replay can merge two recordings of one stream, but would return both of two different streams.
 bool StandbyMonitor::needs_recording(Instant now, Duration delay) {
-  if (now < recording_end_time_) return true;
+  if (needs_recording_without_active(now, delay) || now < recording_end_time_) return true;
   if (!has_same_stream_ || !active_) return false;
   if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) needs_recording_ = false;
   needs_recording_ |= now - view_time_ > delay;

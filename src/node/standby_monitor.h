@@ -86,6 +86,8 @@ class StandbyMonitor {
   // counts only for the first two timeouts of the silence.
   bool is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
                            std::optional<Instant> missing_copy_time) const;
+  // As needs_recording, for an outage that began without an active publisher.
+  bool needs_recording_without_active(Instant now, Duration delay);
   // Sets `has_possible_dropout_`.
   void detect_dropout(Instant now, const InputHistory& history, Duration delay);
   // True if is_own_fault_likely, or if no gateway can tell whether the active publisher has aired a possible dropout.
@@ -132,6 +134,7 @@ class StandbyMonitor {
   Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.
   bool needs_recording_ = false;
   Instant recording_end_time_ = kLongAgo;  // By then, this input has passed a restarted publisher's downtime.
+  Instant outage_time_ = kLongAgo;         // The last time in an outage that began without an active publisher.
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};
