@@ -13,5 +13,9 @@ That time was lost for good, and `replay` exited with 0.
 
 **Cost.** Two standbys both record such an outage. If they have different streams, a replay returns both.
 
+**Still open.** The independent check of this fix (model-run) cut off an idle standby just before a publisher started. The standby cannot tell that from an outage of both, and records.
+With another stream, the replay then begins with what the standby received before the first aired packet. That is a smaller fault than the loss.
+`IdleStandbyTest.AnotherStreamIsNotRecorded…` is expected to fail.
+
 **Limit.** A publisher that has died, or has stopped without a packet, counts as running for the delay plus 1.5 s.
 A standby that has had under 1.5 s of contact with an ingest, and has heard of no publisher, does not record either.

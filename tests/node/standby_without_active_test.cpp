@@ -1,4 +1,6 @@
 // A standby at the start of a match, while the feed has no active publisher.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -32,20 +34,33 @@ TEST_P(OutageWithoutActiveTest, TheStandbyRecordsAllInput) {
   EXPECT_TRUE(are_payloads_ascending());
 }
 
-// The parameter is the time in milliseconds from the main publisher's start to the encoder's.
-class StartingPublisherTest : public StandbyTest, public testing::WithParamInterface<int> {
+// The standby has waited for 4 s at ingests that know no publisher.
+class IdleStandbyTest : public StandbyTest {
  protected:
-  StartingPublisherTest() : StandbyTest({.has_standby = false, .main_transit = 30ms}) {}
+  IdleStandbyTest() : StandbyTest({.has_standby = false, .main_transit = 30ms}) {
+    kill_publisher(main_);
+    for (const HostId ingest : {kIngest0, kIngest1}) restart_ingest(ingest);
+    network_.run_for(8s);
+    standby_.is_standby = true;
+    start_publisher(standby_);
+    network_.run_for(4s);
+  }
 };
+
+TEST_F(IdleStandbyTest, AnotherStreamIsNotRecordedIfAPublisherStartsDuringTheOutage) {
+  standby_.encoder.get_payload = [](uint64_t number) { return 1'000'000 + number; };
+  cut_off(kStandby);
+  start_publisher(main_);
+  encode_for(3 * kDelay);
+  ASSERT_FALSE(releases_.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(standby_.saved_payloads.empty()), "saved_payloads");
+}
+
+// The parameter is the time in milliseconds from the main publisher's start to the encoder's.
+class StartingPublisherTest : public IdleStandbyTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(StartTimes, StartingPublisherTest, testing::Range(140, 340, 20));
 
 TEST_P(StartingPublisherTest, OnlyOnePublisherIsAccepted) {
-  kill_publisher(main_);
-  for (const HostId ingest : {kIngest0, kIngest1}) restart_ingest(ingest);
-  network_.run_for(8s);
-  standby_.is_standby = true;
-  start_publisher(standby_);
-  network_.run_for(4s);
   main_.acceptance_count = 0;
   start_publisher(main_);
   network_.run_for(GetParam() * 1ms);
