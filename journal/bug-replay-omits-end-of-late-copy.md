@@ -19,6 +19,9 @@ No output is right in every case: a standby whose latency differs by one period 
 
 **Fix.** If a match needs an offset of half of the loop's period or more, replay exits with 4 and refers to `--epoch`. Of 216 combinations of lag, period and downtime, 53 omitted packets with status 0, and none does now.
 
-**Limits.** The selection must contain more than one period of either epoch. Loops of 1 s or less still repeat payloads if the inputs differ by 0.3 s or more.
+**Limits.** The selection must contain more than one period of either epoch. [Short loops](bug-replay-repeats-short-loop.md) still repeat payloads.
+
+**Cost.** In the independent check of the fix (model-run), both inputs of a loop lost 2%, and some replays with every pass exited with 4.
+Not changed: the merger had matched at another pass there too, and cannot tell whether that omitted one.
 
 **Test.** `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`.

@@ -95,6 +95,11 @@ std::optional<uint64_t> MergeWindow::find_only_number(size_t hash, WallTime time
   return is_match(first) && !is_match(std::next(first)) ? std::optional(std::get<2>(*first)) : std::nullopt;
 }
 
+bool MergeWindow::contains_hash(size_t hash) const {
+  const auto key = keys_.lower_bound({hash, WallTime::min(), 0});
+  return key != keys_.end() && std::get<0>(*key) == hash;
+}
+
 bool MergeWindow::is_unique(size_t position, Duration radius) const {
   return find_only_number(entries_[position].hash, get_record(position).timestamp, 2 * radius).has_value();
 }
@@ -205,25 +210,28 @@ MergeWindow::Comparison MergeWindow::compare_payloads(const MergeWindow& other, 
   bool is_reframed = false;
   size_t common_count = 1;
   size_t unshared_count = 0;  // Since the last common payload.
+  size_t distant_count = 0;   // Likewise, of payloads that arrival jitter has moved beyond `radius` in `other`.
   size_t conflict_count = 0;
   size_t conflicting_payload_count = 0;
   while (++position < get_size() && get_record(position).timestamp - start_time <= kComparisonSpan) {
     is_reframed |= has_other_framing(position, other, other_position + 1, radius);
     const std::optional<size_t> copy_position = find_copy(position, other, search);
-    if (!copy_position && is_unique(position, radius)) ++unshared_count;
+    if (!copy_position && is_unique(position, radius))
+      ++(other.contains_hash(entries_[position].hash) ? distant_count : unshared_count);
     if (!copy_position || *copy_position <= other_position) continue;
     size_t other_unshared_count = 0;
     while (++other_position < *copy_position) {
-      if (other.is_unique(other_position, radius)) ++other_unshared_count;
+      if (other.is_unique(other_position, radius) && !contains_hash(other.entries_[other_position].hash))
+        ++other_unshared_count;
     }
     const size_t payload_count = std::min(std::exchange(unshared_count, 0), other_unshared_count);
     if (payload_count > 0) ++conflict_count;
     conflicting_payload_count += payload_count;
-    ++common_count;
+    common_count += 1 + std::exchange(distant_count, 0);
     common_span = get_record(position).timestamp - start_time;
   }
   return {conflict_count >= kMinConflictCount && conflicting_payload_count * kCommonPayloadsPerConflict > common_count,
-          is_reframed, common_span};
+          is_reframed, !is_reframed && conflict_count == 0, common_span};
 }
 
 }  // namespace feedrelay

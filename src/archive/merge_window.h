@@ -28,6 +28,7 @@ class MergeWindow {
     // Between common payloads, both keep having others. Two encoders can have equal audio and clock references.
     bool has_conflicts = false;
     bool has_other_framing = false;  // The same bytes are split into other datagrams.
+    bool has_same_framing = false;   // Between common payloads, at most one of the two has others.
     Duration common_span{};          // Up to the last common payload.
   };
 
@@ -81,6 +82,8 @@ class MergeWindow {
   Key make_key(size_t position) const;
   // The last element of the only key with `hash` within `radius` of `time`.
   std::optional<uint64_t> find_only_number(size_t hash, WallTime time, Duration radius) const;
+  // At any time, including the popped payloads that it remembers.
+  bool contains_hash(size_t hash) const;
   size_t find_unique(size_t begin, size_t end, Duration radius) const;
   // True if the payload of `other` begins with this one's, and goes on as the next one, if any, does.
   bool is_split_copy(size_t position, const MergeWindow& other, size_t other_position, Duration radius) const;

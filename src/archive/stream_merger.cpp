@@ -177,7 +177,7 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
     relation.scan_countdown = 0;
     return;
   }
-  relation.has_other_framing |= relation.is_aligned && lane.window.has_other_framing(0, other.window, 0, kNearRadius);
+  compare_framing(lane, other, relation);
   const bool has_equal_heads =
       std::exchange(relation.is_aligned, false) && lane.window.has_same_payload(0, other.window, 0);
   if (relation.scan_countdown-- > 0) return;
@@ -192,6 +192,21 @@ void StreamMerger::compare_streams(Lane& lane, Lane& other, Relation& relation) 
   if (!offset) return order_late_copy(lane, other, relation);
   relation.offset = *offset;
   lane.has_shared_stream = other.has_shared_stream = true;
+}
+
+// Other framing ends only at equal heads, where neither lane still holds bytes that the other one has returned.
+void StreamMerger::compare_framing(const Lane& lane, const Lane& other, Relation& relation) {
+  if (relation.is_aligned && lane.window.has_other_framing(0, other.window, 0, kNearRadius)) {
+    relation.has_other_framing = true;
+  } else if (relation.has_other_framing && relation.same_framing_start &&
+             lane.get_head().sequence >= *relation.same_framing_start && has_same_head(lane, other, kNearRadius) &&
+             lane.window.is_unique(0, kNearRadius)) {
+    relation.has_other_framing = false;
+  } else {
+    return;
+  }
+  relation.same_framing_start.reset();
+  relation.scan_countdown = 0;
 }
 
 // A standby's recording of a downtime may end before its later input reaches the first payload of `other`. The lack of
@@ -231,6 +246,9 @@ std::optional<Duration> StreamMerger::search_offset(const Lane& lane, const Lane
   if (!positions) return {};
   const MergeWindow::Comparison comparison = lane.window.compare_payloads(other.window, *positions, kNearRadius);
   relation.has_other_framing |= comparison.has_other_framing;
+  relation.same_framing_start.reset();
+  if (comparison.has_same_framing && comparison.common_span >= kMinSpanAfterConflicts)
+    relation.same_framing_start = lane.window.get_record(positions->first).sequence;
   if (comparison.has_conflicts || comparison.common_span >= kMinSpanAfterConflicts)
     relation.has_conflicts = comparison.has_conflicts;
   if (relation.has_conflicts) return {};

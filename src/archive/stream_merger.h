@@ -105,7 +105,9 @@ class StreamMerger {
     size_t scan_countdown = 0;   // In packets.
     bool is_handover = false;    // The later input began after the earlier one's end, perhaps with a late copy of it.
     bool has_conflicts = false;  // As in MergeWindow::Comparison, by the last conclusive one.
-    bool has_other_framing = false;  // By any comparison. An unshared payload is then no loss of the other input.
+    bool has_other_framing = false;  // An unshared payload is then no loss of the other input.
+    // The earlier input's packet from which the last comparison has shown the same framing.
+    std::optional<Sequence> same_framing_start;
   };
 
   bool can_open_next_input() const;
@@ -120,6 +122,7 @@ class StreamMerger {
   MergeWindow::Search make_search(const Lane& lane, const Lane& other, Duration radius);
   bool has_same_head(const Lane& lane, const Lane& other, Duration max_distance);
   void compare_streams(Lane& lane, Lane& other, Relation& relation);
+  void compare_framing(const Lane& lane, const Lane& other, Relation& relation);
   void order_late_copy(Lane& lane, const Lane& other, Relation& relation);
   // Relation::offset at the first payload that the two windows share. `has_equal_heads`: they were aligned until now.
   std::optional<Duration> search_offset(const Lane& lane, const Lane& other, Relation& relation, bool has_equal_heads);

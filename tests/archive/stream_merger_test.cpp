@@ -17,6 +17,7 @@ struct TestInput {
   std::optional<Duration> seamless_offset;  // Set if it has replaced the first input.
   Sequence cut_end = 0;
   bool has_replaced = seamless_offset.has_value();
+  Duration batch_interval = 1ns;  // Timestamps are rounded down to a multiple of it.
 };
 
 std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration interval = 20ms) {
@@ -41,7 +42,8 @@ std::string merge_inputs(const std::vector<TestInput>& test_inputs, Duration int
       if (character == '&') continue;
       if (character != ' ') payload.push_back(static_cast<uint8_t>(character));
       if (!payload.empty() && test_input.payloads[index + 1] != '&')
-        run.append({run.get_range().end, time, false, std::exchange(payload, {})});
+        run.append({run.get_range().end, time - (time - kStartTime) % test_input.batch_interval, false,
+                    std::exchange(payload, {})});
       time += interval;
     }
   }
@@ -88,6 +90,53 @@ TEST(StreamMerger, ReturnsTheSameBytesInOtherDatagramsOnce) {
   EXPECT_EQ(splice_epochs(split, joined), split);
   EXPECT_EQ(splice_epochs(joined, split), split);
   EXPECT_EQ(merge_inputs({{split, 0ms, false}, {.payloads = joined, .has_replaced = true}}), split);
+}
+
+TEST(StreamMerger, FillsTheHolesOfAnInputThatArrivesInBatches) {
+  const std::string stream = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+  for (const size_t lost_index : {11U, 22U, 31U}) {
+    std::string lossy = stream;
+    lossy[lost_index] = ' ';
+    const TestInput successor{.payloads = lossy, .has_replaced = true, .batch_interval = 500ms};
+    EXPECT_EQ(merge_inputs({{stream, 0ms, false}, successor}, 50ms), stream);
+  }
+}
+
+TEST(StreamMerger, FillsHolesAfterASplitDatagram) {
+  const std::string stream = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN";
+  EXPECT_EQ(splice_epochs("abcde&fghijklmn pqrstuvwxyzABC   GHIJKLMN", stream), stream);
+  EXPECT_EQ(splice_epochs("abcdefghijklmn pqrstuvwxyzABC   GHIJKLMN", "abcde&" + stream.substr(5)), stream);
+}
+
+// Open bug: other framing within the next 2 s makes "f" count as bytes that the successor has in another datagram.
+TEST(StreamMerger, FillsAHoleShortlyBeforeASplitDatagram) {
+  const std::string output = splice_epochs("abcde ghijklmnopq", "abcdefghijk&lmnopq");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefghijklmnopq"), "abcdeghijklmnopq");
+}
+
+// Open bug: adjacent losses of both inputs look like the different video of two encoders with equal audio.
+TEST(StreamMerger, FillsHolesIfBothInputsLoseManyDatagrams) {
+  const std::string output = splice_epochs("abcd fghij lm op rstu", "abcdefghi kl no qrstu");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefghijklmnopqrstu"), "output");
+}
+
+// Open bug: at a swap, each head is later in the other lane, which find_copy takes for a recurring table.
+TEST(StreamMerger, RepeatsNoDatagramIfBothInputsReorder) {
+  const std::string output =
+      merge_inputs({{"abcdfeghijklmnop"}, {.payloads = "abcdefghijlkmnop", .start = 35ms, .has_replaced = true}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output.size(), 16U), "Which is: 18");
+}
+
+// Open bug: a short loop has no unique payload that would show that the successor's input is 200 ms later.
+TEST(StreamMerger, RepeatsNoPayloadOfAShortLoop) {
+  const std::string pass = "abcdefghij";
+  const std::string recording = pass + pass + pass;
+  const auto merge_loops = [&](Duration period) {
+    return merge_inputs({{recording}, {.payloads = recording, .start = period + 200ms, .has_replaced = true}},
+                        period / 10);
+  };
+  EXPECT_EQ(merge_loops(2s), recording + pass);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(merge_loops(500ms).size(), 4 * pass.size()), "merge_loops");
 }
 
 // Open bug: the replaced epoch's datagram "cd" precedes the successor's first timestamp, and is returned whole.
