@@ -53,7 +53,6 @@ void BackfillSource::set_live_stream(const StreamKey& stream) {
 bool BackfillSource::process_reply(Instant now, Bytes message) {
   std::optional<FetchResult> result = client_.process_reply(now, message);
   if (!result) return false;
-  detector_.process_reply(now, result->request, message.size());
   const StreamKey& stream = result->request.stream;
   RangeSet released = RangeSet{result->request.range}.get_difference(result->request.skipped);
   Availability& availability = available_[stream];
@@ -146,18 +145,6 @@ void BackfillSource::request_live_packets(Instant now, BulkChannel& channel) {
   live_begin_ = std::max(*live_begin_, end);
 }
 
-void BackfillSource::send_probe(Instant now, BulkChannel& channel, const BackfillSource& busy) {
-  if (!detector_.is_probe_due(now, busy.detector_) || get_request_limit(now, false) < kMaxOutstandingFetches) return;
-  for (const auto& [stream, claimed] : busy.claims_) {
-    const auto availability = available_.find(stream);
-    if (availability == available_.end()) continue;
-    const RangeSet packets = claimed.get_intersection(availability->second.ranges);
-    if (packets.is_empty()) continue;
-    client_.send_request(now, channel, stream, detector_.start_probe(now, busy.detector_, stream, packets));
-    return;
-  }
-}
-
 void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   for (const DigestResolver::Lookup& lookup : resolver_.take_finished_lookups()) {
     store_runs(now, lookup.stream, lookup.runs);
@@ -167,9 +154,7 @@ void BackfillSource::send_requests(Instant now, BulkChannel& channel) {
   if (now < scan_time_ + kScanInterval) return;
   scan_time_ = now;
   if (client_.detect_stall(now, channel)) return channel.close();
-  detector_.measure_rate(now, channel, client_);
-  is_slow_ = (detector_.take_slow_flag() || is_slow_) && client_.get_outstanding_count() > 0;
-  if (is_slow_ || now - channel.get_receive_time() > kMaxSourceSilence) return release_all_claims();
+  if (now - channel.get_receive_time() > kMaxSourceSilence) return release_all_claims();
   for (auto next = available_.begin(); next != available_.end();) {
     RangeSet& ranges = next->second.ranges;
     ranges.remove(store_.get_held(next->first));

@@ -8,7 +8,6 @@
 #include "archive/digest_resolver.h"
 #include "archive/feed_quotas.h"
 #include "archive/fetch.h"
-#include "archive/slow_link_detector.h"
 #include "base/token_bucket.h"
 
 namespace feedrelay {
@@ -39,8 +38,6 @@ class BackfillSource {
   bool process_reply(Instant now, Bytes message);
   // Closes `channel` if it has stalled.
   void send_requests(Instant now, BulkChannel& channel);
-  // Probes whether the link of the peer `busy` is slow, in which case `busy` releases its claims.
-  void send_probe(Instant now, BulkChannel& channel, const BackfillSource& busy);
   // The packets of `stream` below the result are known to be stamped before `not_before`.
   Sequence get_refused_end(const StreamKey& stream) const;
 
@@ -69,8 +66,6 @@ class BackfillSource {
   const WallTime not_before_;
   std::map<StreamKey, Sequence> refused_ends_;
   FetchClient client_;
-  SlowLinkDetector detector_;
-  bool is_slow_ = false;  // If set, it claims nothing until its outstanding requests are answered.
   DigestResolver resolver_;
   std::map<StreamKey, RangeSet> claims_;  // This source's part of ledger_.requested.
   std::map<StreamKey, Availability> available_;

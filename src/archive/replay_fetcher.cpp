@@ -31,15 +31,6 @@ Duration measure_span(const std::vector<PacketRun>& runs) {
   return last_time - (*runs.front().begin()).timestamp;
 }
 
-// Assumes full packets. Returns kUnlimitedRate if `listed` has no times.
-DataRate estimate_real_time_rate(const ListedStream& listed) {
-  if (!listed.first_held || !listed.last_held || listed.last_held->timestamp <= listed.first_held->timestamp)
-    return kUnlimitedRate;
-  const auto packet_count = static_cast<double>(listed.last_held->sequence - listed.first_held->sequence);
-  return DataRate{packet_count * kMaxPayloadBytes /
-                  to_seconds(listed.last_held->timestamp - listed.first_held->timestamp)};
-}
-
 }  // namespace
 
 RangeSet ReplayFetcher::Reader::find_holes() const {
@@ -125,7 +116,6 @@ void ReplayFetcher::read_listings(Instant now, const StreamKey& stream, Reader& 
         streams, stream, [](const ListedStream& other) -> const StreamKey& { return other.summary.stream; });
     if (listed == streams.end()) continue;
     reader.is_recording |= listed->save_lag.has_value();
-    if (reader.real_time_rate == kUnlimitedRate) reader.real_time_rate = estimate_real_time_rate(*listed);
     // An archive whose disk hangs still lists its packets, and would be asked for them forever.
     if (sources_[index].stalled_time >= timeout_) continue;
     supply.held = listed->summary.held;
@@ -140,15 +130,12 @@ void ReplayFetcher::process_reply(Instant now, size_t archive_index, Bytes messa
   std::optional<FetchResult> result = source.client.process_reply(now, message);
   if (!result) return;
   source.stalled_time = {};
-  const Duration span = measure_span(result->runs);
   if (source.idle_start) source.idle_time += now - *std::exchange(source.idle_start, std::nullopt);
-  source.idle_time = result->withheld.is_empty() ? std::max(source.idle_time - span / 2, Duration{}) : Duration{};
+  source.idle_time = result->withheld.is_empty()
+                         ? std::max(source.idle_time - measure_span(result->runs) / 2, Duration{})
+                         : Duration{};
   source.is_slow &= source.idle_time > 0s;
-  source.detector.process_reply(now, result->request, message.size());
-  const auto reader = readers_.find(result->request.stream);
-  if (reader == readers_.end()) return;
-  if (span > 0s) reader->second.real_time_rate = DataRate{static_cast<double>(message.size()) / to_seconds(span)};
-  add_result(now, archive_index, std::move(*result));
+  if (readers_.contains(result->request.stream)) add_result(now, archive_index, std::move(*result));
 }
 
 void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult result) {
@@ -181,7 +168,6 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult re
 void ReplayFetcher::cancel_requests(Instant now, size_t archive_index) {
   sources_[archive_index].client.cancel_requests();
   sources_[archive_index].idle_start.reset();
-  sources_[archive_index].detector = {};
   for (auto& [stream, reader] : readers_) {
     reader.supplies[archive_index] = {};
     reader.change_time = now;
@@ -196,7 +182,6 @@ Instant ReplayFetcher::send_requests(Instant now) {
   }
   for (auto& [stream, reader] : readers_) {
     request_packets(now, stream, reader);
-    send_probes(now, stream, reader);
     if (now < reader.retry_time) deadline = std::min(deadline, reader.retry_time);
   }
   return deadline;
@@ -208,10 +193,8 @@ void ReplayFetcher::review_source(Instant now, size_t archive_index, BulkChannel
   if (source.idle_start) source.idle_time += now - *std::exchange(source.idle_start, std::nullopt);
   if (source.client.get_outstanding_count() > 0 && !channel.has_partial_message()) source.idle_start = now;
   const bool has_stalled = source.client.detect_stall(now, channel);
-  source.detector.measure_rate(now, channel, source.client);
-  const bool has_slow_disk = source.idle_time > kMaxIdleTime + 2 * channel.get_round_trip();
   const bool has_become_slow =
-      (source.detector.take_slow_flag() || has_slow_disk) && !std::exchange(source.is_slow, true);
+      source.idle_time > kMaxIdleTime + 2 * channel.get_round_trip() && !std::exchange(source.is_slow, true);
   if (has_stalled || has_become_slow) {
     const auto position = std::ranges::find(preference_, archive_index);
     std::rotate(position, position + 1, preference_.end());
@@ -219,24 +202,6 @@ void ReplayFetcher::review_source(Instant now, size_t archive_index, BulkChannel
   if (!has_stalled) return;
   source.stalled_time += kFetchStallTimeout;
   channel.close();
-}
-
-void ReplayFetcher::send_probes(Instant now, const StreamKey& stream, Reader& reader) {
-  for (size_t index = 0; index < sources_.size(); ++index) {
-    Source& source = sources_[index];
-    Supply& supply = reader.supplies[index];
-    BulkChannel* const channel = survey_.get_link(index).find_channel();
-    if (channel == nullptr || source.client.get_outstanding_count() > 0) continue;
-    for (size_t busy_index = 0; busy_index < sources_.size(); ++busy_index) {
-      const Source& busy = sources_[busy_index];
-      if (busy.is_slow || !source.detector.is_probe_due(now, busy.detector, reader.real_time_rate)) continue;
-      const RangeSet packets =
-          reader.supplies[busy_index].requested.get_intersection(reader.missing).get_intersection(supply.held);
-      if (packets.is_empty()) continue;
-      const SequenceRange range = source.detector.start_probe(now, busy.detector, stream, packets);
-      supply.requested.add(source.client.send_request(now, *channel, stream, range, needs_digests_));
-    }
-  }
 }
 
 void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader& reader) {

@@ -5,7 +5,6 @@
 
 #include "archive/fetch.h"
 #include "archive/recording_survey.h"
-#include "archive/slow_link_detector.h"
 
 namespace feedrelay {
 
@@ -52,13 +51,11 @@ class ReplayFetcher {
     Instant retry_time = kLongAgo;
     uint64_t hole_size = 0;
     Instant change_time;  // When a source was last lost or a hole last shrank. Holes are waited for from then.
-    DataRate real_time_rate = kUnlimitedRate;  // Estimated from a listing, and then from the last reply.
 
     RangeSet find_holes() const;
   };
   struct Source {
     FetchClient client;
-    SlowLinkDetector detector;
     Duration stalled_time{};  // Since its last reply.
     Duration idle_time{};     // For which it had requests and sent nothing, less what its replies have made up for.
     std::optional<Instant> idle_start;
@@ -70,7 +67,6 @@ class ReplayFetcher {
   Item take_hole(Instant now, const StreamKey& stream, Reader& reader);
   void add_result(Instant now, size_t archive_index, FetchResult result);
   void review_source(Instant now, size_t archive_index, BulkChannel& channel);
-  void send_probes(Instant now, const StreamKey& stream, Reader& reader);
   void request_packets(Instant now, const StreamKey& stream, Reader& reader);
 
   RecordingSurvey& survey_;

@@ -166,9 +166,6 @@ Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
     }
     apply_aged_inventories(now, comparison);
     comparison.source.send_requests(now, *channel);
-    for (const Peer& other : peers_) {
-      if (other.comparison != nullptr) comparison.source.send_probe(now, *channel, other.comparison->source);
-    }
   }
   return peer.link.poll(now);
 }
