@@ -6,10 +6,11 @@
 
 **Cause.** A pipe was read after 200 ms without an acceptance, so that it is recorded during an outage. Input from before the predecessor's end does not air.
 
-**Fix.** An ingest tells a queued publisher that its predecessor is stopping. The pipe is not read while one does.
+**Fix.** An ingest tells a queued publisher that its predecessor is stopping. The pipe is not read while one does, nor for 1.5 s afterwards.
+Without that time, 0.4 s without a reply still lost the start, as the independent check of the fix (model-run) found.
 
 **Test.** `test_a_successor_publishes_its_whole_pipe_after_a_stopping_publisher`.
 
 **Cost.** A live writer's stream is later by the wait, and the writer blocks after 1 MiB.
 
-**Limit.** A pipe is still read if no ingest has replied within 200 ms.
+**Limit.** A pipe is still read if no ingest has replied within 200 ms of the start, or later for about 2 s.

@@ -23,6 +23,8 @@ constexpr Duration kSavingTimeout = 5s;
 constexpr Duration kAcceptanceTimeout = 200ms;
 // A publisher that reaches no ingest puts its end into two offers to the archives before it exits.
 constexpr Duration kEndOfferDuration = 600ms;
+// Bridges lost replies and a short stall of the ingests.
+constexpr Duration kPredecessorStoppingMemory = 1500ms;
 constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kRejectionLogInterval = 5s;
 constexpr size_t kEthernetMtuBytes = 1500;
@@ -228,7 +230,8 @@ void PublishSession::handle_verdict(const Verdict& verdict) {
 
 Instant PublishSession::start_unaccepted_input(Instant now) {
   // Input that arrives before the predecessor's end does not air, and a pipe can keep it until then.
-  if (publisher_.is_predecessor_stopping()) return now + kDrainCheckInterval;
+  if (publisher_.is_predecessor_stopping()) predecessor_stopping_time_ = now;
+  if (now - predecessor_stopping_time_ < kPredecessorStoppingMemory) return now + kDrainCheckInterval;
   if (!was_accepted_ && !end_time_) inputs_.start_before_acceptance(publisher_.get_bitrate());
   return kNever;
 }

@@ -68,6 +68,7 @@ class PublishSession {
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
   InputPackets marked_packets_;
   Sample sample_;
+  Instant predecessor_stopping_time_ = kLongAgo;  // When an ingest last reported a stopping predecessor.
   bool was_accepted_ = false;  // As the active publisher or as the standby.
   bool has_signal_arrived_ = false;
   Instant signal_time_ = kLongAgo;

@@ -1,5 +1,6 @@
 """A publisher that starts while its predecessor stops gets the feed."""
 
+import signal
 import subprocess
 import time
 import urllib.request
@@ -38,7 +39,8 @@ def test_a_successor_waits_until_the_stopped_input_is_read(
     assert network.processes["publisher"].wait(30) == 0
 
 
-def test_a_successor_publishes_its_whole_pipe_after_a_stopping_publisher(network: LocalNetwork) -> None:
+@pytest.mark.parametrize("stall_s", [0, 0.5])
+def test_a_successor_publishes_its_whole_pipe_after_a_stopping_publisher(network: LocalNetwork, stall_s: float) -> None:
     recording = Recording(network)
     clip = encode_clip(network.directory / "clip.ts", duration_s=3).read_bytes()
     network.start_nodes()
@@ -61,6 +63,12 @@ def test_a_successor_publishes_its_whole_pipe_after_a_stopping_publisher(network
     with subprocess.Popen(["cat", network.directory / "clip.ts"], stdout=subprocess.PIPE) as writer:
         successor = subprocess.Popen([FEEDRELAY, *arguments, "--input", "-"], stdin=writer.stdout)
         network.processes["successor"] = successor
+        if stall_s:
+            ingests = [process for name, process in network.processes.items() if name.startswith("ingest")]
+            for wait_s, signal_number in ((0.5, signal.SIGSTOP), (stall_s, signal.SIGCONT)):
+                time.sleep(wait_s)
+                for ingest in ingests:
+                    ingest.send_signal(signal_number)
         wait_until(lambda: recording.send_packets(10) or successor.poll() is not None, "the successor has exited", 30)
     assert successor.returncode == 0
     assert recording.replay_bytes().endswith(clip)
