@@ -24,4 +24,4 @@ No output is right in every case: a standby whose latency differs by one period 
 **Cost.** In the independent check of the fix (model-run), both inputs of a loop lost 2%, and some replays with every pass exited with 4.
 Not changed: the merger had matched at another pass there too, and cannot tell whether that omitted one.
 
-**Test.** `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`.
+**Test.** `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`. Its check of the packet count is expected to fail.

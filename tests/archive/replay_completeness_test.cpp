@@ -267,6 +267,9 @@ TEST_F(LateCopyCompleteness, DisjointRecordingsOfALoopThatFitAtAnotherPassAreInc
   const PayloadRecord replay = replay_payloads(cluster_);
   EXPECT_FALSE(replay.is_complete());
   EXPECT_NE(testing::PrintToString(replay.result->problems).find("carry a loop"), std::string::npos);
+  // Open bug: one pass is omitted.
+  const size_t packet_count = replay.payloads.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 590U), "packet_count");
 }
 
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
