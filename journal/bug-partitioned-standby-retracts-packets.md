@@ -17,3 +17,6 @@ subscribers then report most of it only as `signal_lost`, and the recording has 
 
 **Still open.** A standby with another stream takes over at its isolated ingest, because it cannot record while it waits.
 `StandbyTest.APartitionedStandbyWithAnotherStreamRetractsNoPacket` is expected to fail.
+
+The independent check of this fix (model-run) measured its cost. If the active publisher dies at a pause of the encoder while all gateways stall for 2.15 s, the wait for a gateway costs 6 to 12 live packets.
+They are reported as a gap, and saved.
