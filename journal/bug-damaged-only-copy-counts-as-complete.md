@@ -12,3 +12,6 @@ A file that a new disk has yet to copy is no intact copy.
 **Tests.** `FileCopierTest.*Damaged*`, `test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_accepted`.
 
 **Cost.** If every copy of a file is damaged, the operator has to remove the markers, also if the copies together had all records.
+
+**Regression.** The next independent check (model-run) restarted an intact archive twice while its peer was down with a damaged file. Any pending copy counted as that of a new disk, so both stored a loss marker.
+The file `new-disk` now records that state. Test: `AnArchiveThatRestartedWhileItsPeerWasDownRepairsThatPeersFile`.

@@ -13,4 +13,12 @@ while another run has continued the feed and not ended it.
 **Tests.** `UnairedEndTest`, `OfferedInputsTest`, `test_only_the_last_of_two_publishers_ends_a_feed_through_archives`. Two earlier tests demanded that a publisher with a standby
 offers no end. Their replacements demand that the standby's input prevents the end.
 
+**Regressions**, found by the next independent check (model-run):
+
+- A standby that reached no ingest ended the feed of an accepted publisher whose ingest reached no gateway. The archive compared only unaired input. It now also withholds a standby's end
+  if another publisher has offered an open epoch since. Test: `AStandbyDoesNotEndTheFeedOfAnAcceptedPublisher`.
+- Such a standby offered two matches as one run, so the break between them became a gap. Input after a pause of one delay, and at least 1.5 s, is now a new run.
+  Test: `AStandbyOffersTheInputAfterABreakAsANewRun`.
+
 **Limit.** A publisher that reaches no node cannot be told from one that is switched off, so the other one's exit ends the feed.
+`AStandbyThatLostTheIngestsFirstOffersItsInput` has that expected failure.

@@ -1,4 +1,4 @@
-# Publishers that exited as standbys never ended a lost feed
+# Publishers that exit as standbys do not end a lost feed
 
 **Found by** the independent test of the operator's tools (model-run).
 
@@ -6,8 +6,9 @@
 
 **Cause.** Ingests record the end of an accepted publisher only.
 
-**Fix.** A standby offers its end to the archives if the ingests have not heard an unfinished active publisher for one delay, and at least 1.5 s.
+**Open.** The outage lasts until a publisher is accepted, and sends or exits in order.
 
-**Test.** `AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIsLost`.
+**Attempt, reverted.** A standby without input offered its end to the archives if the ingests had lost the active publisher. But it cannot tell whether it is the last one. The independent check of the fixes
+(model-run) restarted it while the other publisher was cut off, or waited for a failed encoder. The outage then counted as off air or as a `network` gap, without an alert, which is worse.
 
-**Limit.** Ingests that have forgotten that publisher cannot show that it is lost, so the outage then lasts until the next one.
+**Tests.** `AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIsLost` (expected failure), `AStandbyWithoutInputDoesNotEndTheFeedOfADisconnectedPublisher`.

@@ -135,7 +135,12 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (context_.environment.get_wall_time(now) < peer_.grant.not_before)
     return send_refusal(fmt::format("the rights of {} have not started yet", peer_.name));
   if (offer_ && offer_->send_time > offer.send_time) return;
-  if (offer.unaired_input) context_.unaired_inputs[offer.feed].add_offer({*offer.unaired_input, offer.send_time, now});
+  const auto is_open = [](const OfferedEpoch& epoch) { return epoch.marks && !epoch.marks->has_ended; };
+  if (offer.unaired_input) {
+    context_.unaired_inputs[offer.feed].add_offer({*offer.unaired_input, offer.send_time, now});
+  } else if (std::ranges::any_of(offer.epochs, is_open)) {
+    context_.unaired_inputs[offer.feed].note_aired_offer(now);
+  }
   channel_.set_receive_limits({kMaxMessageBytesFromClient});
   source_.clear_available();
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});

@@ -16,6 +16,11 @@ Instant convert_time(const OfferedInput& offer, Instant time) {
   return offer.receive_time - std::clamp<Duration>(offer.send_time - time, 0s, 24h);
 }
 
+// Whether a publisher that was last heard at `receive_time` was active after `end_time`, or may yet report that.
+bool may_continue_after(Instant now, Instant end_time, Instant active_time, Instant receive_time) {
+  return active_time > end_time || now - std::min(end_time, receive_time) < kHandoverTimeout;
+}
+
 }  // namespace
 
 void OfferedInputs::add_offer(const OfferedInput& offer) {
@@ -25,21 +30,21 @@ void OfferedInputs::add_offer(const OfferedInput& offer) {
 }
 
 std::vector<OfferedInput> OfferedInputs::list_offers(Instant now) const {
-  const auto is_continued_after = [&](Instant end_time) {
+  const auto is_continued_after = [&](Instant end_time, bool is_standby) {
+    if (is_standby && may_continue_after(now, end_time, aired_offer_time_, aired_offer_time_)) return true;
     return std::ranges::any_of(offers_, [&](const OfferedInput& other) {
       // A standby takes over only with input, but an active publisher also continues while its encoder is silent.
       const Instant active_time = other.input.is_standby
                                       ? convert_time(other, other.input.last_packet_time.value_or(kLongAgo))
                                       : other.receive_time;
-      const bool is_offer_pending = now - std::min(end_time, other.receive_time) < kHandoverTimeout;
-      return !other.input.end_time && (active_time > end_time || is_offer_pending);
+      return !other.input.end_time && may_continue_after(now, end_time, active_time, other.receive_time);
     });
   };
   std::vector<OfferedInput> offers;
   for (OfferedInput offer : offers_) {
     if (now - offer.receive_time > kMaxOfferAge) continue;
     std::optional<Instant>& end_time = offer.input.end_time;
-    if (end_time && is_continued_after(convert_time(offer, *end_time))) end_time.reset();
+    if (end_time && is_continued_after(convert_time(offer, *end_time), offer.input.is_standby)) end_time.reset();
     offers.push_back(offer);
   }
   return offers;

@@ -47,7 +47,7 @@ struct StampedEpoch {
 // The input of a publisher that no ingest accepts. Archives pass it to the gateways, for the delivery records.
 struct UnairedInput {
   uint64_t run_id = 0;
-  std::optional<Instant> first_packet_time;  // Null if a standby only ends the feed of a lost publisher.
+  std::optional<Instant> first_packet_time;
   std::optional<Instant> last_packet_time;
   std::optional<Instant> end_time;  // When the publisher declared the feed off air.
   bool is_standby = false;

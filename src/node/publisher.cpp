@@ -73,7 +73,7 @@ class Publisher::State final : public FeedProvider {
       history_.clear();
     }
     if (standby_) {
-      unaired_input_.note_standby_packet(now, input.arrival_time);
+      unaired_input_.note_standby_packet(now, input.arrival_time, get_unaired_timeout());
     } else {
       request_.activity.note_packets(input.arrival_time, now);
     }
@@ -246,12 +246,13 @@ class Publisher::State final : public FeedProvider {
     if (round_trip != Duration::max()) request_.round_trip = round_trip;
   }
 
+  // After this timeout, packets miss their slots.
+  Duration get_unaired_timeout() const { return std::max(kUnreachableTimeout, stamper_.get_delay()); }
+
   void update_unaired_input(Instant now) {
     std::optional<UnairedInput>& input = stamper_.get_publication().unaired_input;
     if (verdict_ && verdict_->is_final_refusal()) return input.reset();
-    // After this timeout, packets miss their slots.
-    const Duration timeout = std::max(kUnreachableTimeout, stamper_.get_delay());
-    unaired_input_.update_input(now, timeout, request_, standby_.has_value(), input);
+    unaired_input_.update_input(now, get_unaired_timeout(), request_, standby_.has_value(), input);
   }
 
   void start_term(Instant now, uint64_t number) {

@@ -4,12 +4,18 @@
 
 namespace feedrelay {
 
+void UnairedInputTracker::note_standby_packet(Instant now, Instant arrival_time, Duration timeout) {
+  // Gateways record a run as on air throughout, and the active publisher may have ended the feed between two packets.
+  if (!standby_activity_.last_packet_time || arrival_time - *standby_activity_.last_packet_time > timeout)
+    standby_activity_ = {.run_id = mix_bits(mix_bits(seed_) + ++standby_run_count_)};
+  standby_activity_.note_packets(arrival_time, now);
+}
+
 void UnairedInputTracker::note_standby_reply(Instant reply_time, const PublisherView& view) {
   if (view.active) active_heard_time_ = std::max(active_heard_time_, view.active->heard_time);
   if (reply_time <= standby_reply_time_) return;
   standby_reply_time_ = reply_time;
   standby_activity_ = {};
-  has_unfinished_active_ = view.active && !view.active->is_finished;
 }
 
 void UnairedInputTracker::update_input(Instant now, Duration timeout, const PublishRequest& request, bool is_standby,
@@ -24,10 +30,6 @@ void UnairedInputTracker::update_input(Instant now, Duration timeout, const Publ
   } else if (is_standby && input && active_heard_time_ < input->last_packet_time) {
     // No publisher has followed this input, and the ingests accept no end from a standby.
     input->end_time = end_time;
-  } else if (is_standby && end_time && has_unfinished_active_ && standby_reply_time_ - active_heard_time_ > timeout &&
-             *end_time - standby_reply_time_ < timeout) {
-    // The active publisher is lost, so this one is the feed's last.
-    input = UnairedInput{.run_id = mix_bits(seed_), .end_time = end_time, .is_standby = true};
   } else {
     input.reset();
   }

@@ -11,7 +11,8 @@ class UnairedInputTracker {
  public:
   explicit UnairedInputTracker(uint64_t seed) : seed_(seed) {}
 
-  void note_standby_packet(Instant now, Instant arrival_time) { standby_activity_.note_packets(arrival_time, now); }
+  // A packet after a reply, or after `timeout` without input, starts a new run.
+  void note_standby_packet(Instant now, Instant arrival_time, Duration timeout);
   // An ingest has confirmed this publisher as the standby.
   void note_standby_reply(Instant reply_time, const PublisherView& view);
   // Input is unaired after `timeout` without an acceptance, or without a reply if `is_standby`.
@@ -23,7 +24,7 @@ class UnairedInputTracker {
   PublisherActivity standby_activity_;  // Since `standby_reply_time_`.
   Instant standby_reply_time_ = kLongAgo;
   Instant active_heard_time_ = kLongAgo;  // When an ingest last heard the active publisher.
-  bool has_unfinished_active_ = false;    // In the last reply.
+  uint64_t standby_run_count_ = 0;
 };
 
 }  // namespace feedrelay

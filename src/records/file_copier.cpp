@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kProgressFileName = "pending-copies";
 // Exists once a copy from the oldest file on has been saved in the progress file. Release 0.2.0 copied no files.
 constexpr std::string_view kFullCopyMarkerName = "full-copy-started";
+// Exists while a new disk has sources, so that `is_full_copy_` outlasts a restart.
+constexpr std::string_view kNewDiskMarkerName = "new-disk";
 // These limit a copy to about 3 MB/s.
 constexpr uint64_t kPartsPerRequest = 32;
 constexpr Duration kMinRequestInterval = 10ms;
@@ -43,7 +45,7 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
   const fs::path progress_path = files_.get_directory() / kProgressFileName;
   is_isolated_ = fs::file_size(progress_path, error) == 0;
   was_complete_at_start_ = is_isolated_ || !fs::exists(progress_path, error);
-  is_full_copy_ = !was_complete_at_start_;
+  is_full_copy_ = !was_complete_at_start_ && fs::exists(files_.get_directory() / kNewDiskMarkerName, error);
   had_current_file_ = fs::exists(files_.get_directory() / first_current_name_, error);
   add_sources(config, now);
 }
@@ -131,12 +133,16 @@ void FileCopier::save_progress() const {
   std::string text;
   for (const auto& [archive, source] : sources_) text += fmt::format("{} {}\n", source.file_name, archive);
   std::error_code error;
+  const fs::path new_disk_path = files_.get_directory() / kNewDiskMarkerName;
+  const bool is_new_disk = is_full_copy_ && !sources_.empty();
+  if (!is_new_disk) fs::remove(new_disk_path, error);
   if (text.empty() && !is_isolated_) {
     fs::remove(path, error);
     return;
   }
-  const Result<> saved =
-      create_directory_tree(files_.get_directory()).and_then([&] { return replace_text_file(path, text); });
+  Result<> saved = create_directory_tree(files_.get_directory());
+  if (saved && is_new_disk && !fs::exists(new_disk_path, error)) saved = replace_text_file(new_disk_path, "");
+  if (saved) saved = replace_text_file(path, text);
   if (!saved) spdlog::warn("a restart would end the copying of delivery records: {}", saved.error().message);
   const fs::path marker_path = files_.get_directory() / kFullCopyMarkerName;
   if (!saved || fs::exists(marker_path, error)) return;
@@ -252,7 +258,7 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   }
   if (part.state == FileState::kUnreadable) {
     // The request is repeated after its timeout.
-    if (!is_downtime_covered_ || has_later_copy_ || is_full_copy_) return;
+    if (!is_downtime_covered_ || !was_complete_at_start_ || has_later_copy_ || is_full_copy_) return;
     source.file_name = part.file_name;
     source.is_request_pending = false;
     return request_next_file(source);

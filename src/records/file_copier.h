@@ -78,7 +78,7 @@ class FileCopier {
   bool had_current_file_ = false;  // At its start.
   bool is_downtime_covered_ = false;
   bool has_later_copy_ = false;  // An outage or a repair has started one.
-  bool is_full_copy_ = false;    // The disk is new, or may have been when an interrupted copy began.
+  bool is_full_copy_ = false;    // The disk is new, or was when an interrupted copy began.
   WallTime copy_time_;           // Of the start, or the end of the last outage.
   Random random_;
   SendFunction send_;

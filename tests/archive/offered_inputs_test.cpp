@@ -53,6 +53,15 @@ TEST_F(OfferedInputsTest, AStandbyDoesNotEndTheFeedOfAPublisherWithASilentEncode
   EXPECT_THAT(list_ended_runs(30s), IsEmpty());
 }
 
+TEST_F(OfferedInputsTest, AStandbyDoesNotEndTheFeedOfAnAcceptedPublisher) {
+  inputs_.note_aired_offer(Instant{9900ms});
+  add_offer(kStandby, 10s, 10s, true);
+  EXPECT_THAT(list_ended_runs(10s), IsEmpty());
+  EXPECT_THAT(list_ended_runs(12s), UnorderedElementsAre(kStandby));
+  inputs_.note_aired_offer(Instant{10200ms});
+  EXPECT_THAT(list_ended_runs(12s), IsEmpty());
+}
+
 TEST_F(OfferedInputsTest, TheCountAndTheAgeOfTheRunsAreBounded) {
   for (uint64_t run_id = 0; run_id < 100; ++run_id) add_offer(run_id, 10s, 10s);
   EXPECT_EQ(inputs_.list_offers(Instant{10s}).size(), 4);

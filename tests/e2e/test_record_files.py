@@ -165,6 +165,14 @@ def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) ->
     read_report(network, expected_status=1)
 
 
+def test_a_backup_whose_older_file_ends_with_zeros_fails_the_report(network: LocalNetwork) -> None:
+    _, directory = start_archive_with_sample(network)
+    assert read_report(network)["gap_count"] > 0
+    contents = max(directory.glob("*.records")).read_bytes()
+    (directory / "2020-01-01.records").write_bytes(contents + bytes(200))
+    read_report(network, expected_status=1)
+
+
 def test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_accepted(network: LocalNetwork) -> None:
     source, directory = start_archive_with_sample(network)
     path = max(directory.glob("*.records"))

@@ -235,6 +235,32 @@ TEST_F(FileCopierTest, ARestartedArchiveDoesNotDependOnTheRecentRecordsOfADamage
   EXPECT_FALSE(has_reader_error("a"));
 }
 
+TEST_F(FileCopierTest, AnArchiveThatRestartedWhileItsPeerWasDownRepairsThatPeersFile) {
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  run_for(2s);
+  archives_.at("b")->copier.reset();
+  create_damaged_file("b", 0);
+  append_records("a", 0, 0, 40);
+  for (const char* name : {"a", "a", "b"}) {
+    start_archive(name);
+    run_for(2s);
+  }
+  archives_.at("b")->copier.value().repair_file(config_, format_record_file_name(kNoon));
+  run_for(10s);
+  EXPECT_FALSE(has_reader_error("a") || has_reader_error("b"));
+}
+
+// Open bug: the file of an archive that was down counts as an intact copy.
+TEST_F(FileCopierTest, AnArchiveThatMissedTheRecordsRepairsNoDamagedFile) {
+  create_damaged_file("b", -3);
+  append_records("a", -3, 0, 1);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  archives_.at("b")->copier.value().repair_file(config_, format_record_file_name(kNoon - 72h));
+  run_for(10s);
+  ASSERT_LT(count_stored_versions("b"), 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_reader_error("b")), "has_reader_error");
+}
+
 TEST_F(FileCopierTest, ANewDiskIsIncompleteIfAGatewaySuppliedTheRestOfADamagedFile) {
   create_damaged_file("b", 0);
   start_archive("a");
