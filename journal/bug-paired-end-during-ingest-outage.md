@@ -22,3 +22,4 @@ offers no end. Their replacements demand that the standby's input prevents the e
 
 **Limit.** A publisher that reaches no node cannot be told from one that is switched off, so the other one's exit ends the feed.
 `AStandbyThatLostTheIngestsFirstOffersItsInput` has that expected failure.
+A standby that reaches only the archives and has input after the active publisher's end continues the feed, as a connected one would. If it is then killed, the feed stays `publisher_lost`.
