@@ -19,4 +19,7 @@ subscribers then report most of it only as `signal_lost`, and the recording has 
 `StandbyTest.APartitionedStandbyWithAnotherStreamRetractsNoPacket` is expected to fail.
 
 The independent check of this fix (model-run) measured its cost. If the active publisher dies at a pause of the encoder while all gateways stall for 2.15 s, the wait for a gateway costs 6 to 12 live packets.
-They are reported as a gap, and saved.
+They are reported as a gap, and saved. No fix was attempted. `GatewayWaitTest.ATakeoverAtAnEncoderPauseLosesNoPacket` is expected to fail.
+
+In that test's network, outages of 1.775 to 2.2 s also cost 17 to 48 packets without a pause of the encoder, at 10 of 18 durations. That cause was not traced, and has no test.
+The test uses a duration at which only the pause causes a loss.

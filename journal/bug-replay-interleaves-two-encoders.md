@@ -23,4 +23,4 @@ A payload that both epochs had, but over 250 ms from its expected time, counted 
 
 **Test.** `StreamMerger.FillsTheHolesOfAnInputThatArrivesInBatches`.
 
-**Limit.** Batches of 0.5 s or more can repeat packets, as they did before the fix: `find_copy` searches within 250 ms.
+**Limit.** Batches of 0.5 s or more can [repeat packets](bug-replay-repeats-batched-input.md), as they did before the fix.

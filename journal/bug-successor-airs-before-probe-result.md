@@ -26,4 +26,5 @@ retransmit after 100 ms.
 
 - The overlap has expired at the ingest when the probe arrives. That is the limit of [a copy that is later than the delay](bug-successor-repeats-later-copy.md).
 - The overlap is mostly padding. A match of padding or of a single table would also discard the start of another stream, so it does not count.
-- The ingest that has the overlap dies with the predecessor. That repeated it in 4 of 28 runs, and in 8 before the fix. It has no test of its own.
+- The ingest that has the overlap dies with the predecessor. That repeated it in 4 of 28 runs, and in 8 before the fix. No other ingest can answer the probe.
+  No fix was attempted. Its test is `AnOverlapAirsOnceIfThePredecessorsIngestFails`.

@@ -117,7 +117,7 @@ TEST(StreamMerger, FillsAHoleShortlyBeforeASplitDatagram) {
 // Open bug: adjacent losses of both inputs look like the different video of two encoders with equal audio.
 TEST(StreamMerger, FillsHolesIfBothInputsLoseManyDatagrams) {
   const std::string output = splice_epochs("abcd fghij lm op rstu", "abcdefghi kl no qrstu");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefghijklmnopqrstu"), "output");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefghijklmnopqrstu"), "\"abcdefghijlmoprstu\"");
 }
 
 // Open bug: at a swap, each head is later in the other lane, which find_copy takes for a recurring table.
@@ -136,7 +136,7 @@ TEST(StreamMerger, RepeatsNoPayloadOfAShortLoop) {
                         period / 10);
   };
   EXPECT_EQ(merge_loops(2s), recording + pass);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(merge_loops(500ms).size(), 4 * pass.size()), "merge_loops");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(merge_loops(500ms).size(), 4 * pass.size()), "actual: 60 vs 40");
 }
 
 // Open bug: the replaced epoch's datagram "cd" precedes the successor's first timestamp, and is returned whole.
@@ -144,6 +144,54 @@ TEST(StreamMerger, RepeatsNoBytesAtATakeoverWithOtherDatagrams) {
   const std::string output =
       merge_inputs({{"a&bc&d", 0ms, false}, {.payloads = "defg", .start = 65ms, .has_replaced = true}});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefg"), "abcddefg");
+}
+
+// Open bug: equal keyframe datagrams (the digits) outweigh the conflicts of the pictures' first datagrams.
+TEST(StreamMerger, AnEqualStillPictureDoesNotInterleaveTwoEncoders) {
+  const std::string first = "a01234b56789c01234d56789e";
+  const std::string same_picture = "A01234B56789C01234D56789E";
+  const std::string other_picture = "AqrstuBvwxyzCqrstuDvwxyzE";
+  const auto merge_successor = [&](const std::string& payloads) {
+    return merge_inputs({{first}, {.payloads = payloads, .start = 1s, .has_replaced = true}}, 100ms);
+  };
+  EXPECT_EQ(merge_successor(other_picture), first + other_picture);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merge_successor(same_picture), first + same_picture),
+                          "\"a01234b56789cA01234Bd56789eC01234D56789E\"");
+}
+
+// Open bug: is_split_copy requires unique payloads, so it misses other framing that resumes within stuffing ("__").
+TEST(StreamMerger, RepeatsNoBytesIfOtherFramingResumesInStuffing) {
+  const auto merge_suffixes = [](const std::string& replaced, const std::string& successor) {
+    const std::string common = "ghijklmnopqrstuvwxyz_&_ABC";
+    return merge_inputs({{"abcdef" + common + replaced, 0ms, false},
+                         {.payloads = "abcde&f" + common + successor, .has_replaced = true}},
+                        100ms);
+  };
+  const std::string prefix = "abcdefghijklmnopqrstuvwxyz__ABC";
+  EXPECT_EQ(merge_suffixes("0&1D&EF&GHIJKL", "01&DE&FGHIJKL"), prefix + "01DEFGHIJKL");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merge_suffixes("_&_D&EF&GHIJKL", "__&DE&FGHIJKL"), prefix + "__DEFGHIJKL"),
+                          '"' + prefix + "____DDEEFGFGHIJKL\"");
+}
+
+// Open bug: the unaired epoch switches encoders first. Its "GH" follows a common payload, and counts as a loss of the
+// successor's input.
+TEST(StreamMerger, InsertsNoUnairedDatagramIfThePublishersSwitchEncodersAtDifferentTimes) {
+  const std::string output = merge_inputs({{"abcdefGHIJKLMNOPQRSTUVWXYZ012345", 0ms, false},
+                                           {.payloads = "abcdef  ghijklmnopqrstuvwx012345", .has_replaced = true}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefghijklmnopqrstuvwx012345"), "\"abcdefGHghijklmnopqrstuvwx012345\"");
+}
+
+// Open bug: after a loss, find_copy searches within 250 ms, which the arrival jitter of batches of 500 ms exceeds.
+TEST(StreamMerger, RepeatsNoDatagramOfAnInputThatArrivesInLongBatches) {
+  const std::string suffix = "mnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+  const std::string stream = "abcdefghijkl" + suffix;
+  const auto merge_batches = [&](Duration batch_interval) {
+    const TestInput successor{
+        .payloads = "abcdefgh jkl" + suffix, .has_replaced = true, .batch_interval = batch_interval};
+    return merge_inputs({{stream, 0ms, false}, successor}, 50ms);
+  };
+  EXPECT_EQ(merge_batches(200ms), stream);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(merge_batches(500ms), stream), "\"abcdefghijklkl" + suffix + '"');
 }
 
 TEST(StreamMerger, ReturnsEpochsThatDoNotOverlapInTimeWhole) {

@@ -317,6 +317,14 @@ TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateAcceptance) {
   check_release_count(4s);
 }
 
+// Only kIngest1 holds the predecessor's packets, so no probe finds the overlap.
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceIfThePredecessorsIngestFails) {
+  start_handover();
+  cut_links_ = {{kMain, kIngest1}, {kStandby, kIngest1}, {kGateway, kIngest1}};
+  encode_for(2s);
+  check_release_count(2s);
+}
+
 // The successor is accepted before its first probe.
 TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateProbeResult) {
   start_handover();

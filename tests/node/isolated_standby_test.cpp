@@ -63,5 +63,33 @@ TEST_F(StandbyTest, APartitionedStandbyWithAnotherStreamRetractsNoPacket) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1900), "releases_");
 }
 
+// The active publisher dies 20 ms before a pause of the encoder, and the gateway reaches no ingest for 2175 ms.
+class GatewayWaitTest : public StandbyTest {
+ protected:
+  void run_takeover(Duration encoder_pause) {
+    encode_for(4s);
+    kill_publisher(main_);
+    cut_links_ = {{kGateway, kIngest0}, {kGateway, kIngest1}};
+    encode_for(20ms);
+    network_.run_for(encoder_pause);
+    encode_for(2155ms - encoder_pause);
+    cut_links_.clear();
+    encode_for(2s);
+    network_.run_for(kDelay + 1s);
+    EXPECT_EQ(releases_.size() + gap_packet_count_, (8175ms - encoder_pause) / kPacketInterval);
+  }
+};
+
+TEST_F(GatewayWaitTest, ATakeoverWithoutAnEncoderPauseLosesNoPacket) {
+  run_takeover(0ms);
+  EXPECT_EQ(gap_packet_count_, 0);
+}
+
+// An open bug: slots pass while the standby waits until the ingests have had a gateway for 0.4 s.
+TEST_F(GatewayWaitTest, ATakeoverAtAnEncoderPauseLosesNoPacket) {
+  run_takeover(300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_packet_count_, 0), "Which is: 8\n");
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -387,6 +387,22 @@ TEST_F(StandbyTest, KeepsALeadOfOverHalfOfALaterLoop) {
   expect_whole_stream(1220ms);
 }
 
+// An open bug: a takeover repeats a pass of the 2 s loop, although the standby's copy is only 30 ms later.
+TEST_F(StandbyTest, RepeatsNoPassOfALoopIfBothInputsLoseDatagrams) {
+  const auto set_lossy_loop = [](PublisherHost& host, uint64_t loss_period) {
+    host.encoder.get_payload = [&host, loss_period](uint64_t number) {
+      host.ahead_headers.clear();  // Its keys are payloads, which recur in a loop.
+      return number > 200 && number % loss_period == 0 ? std::nullopt : std::optional(number % 400);
+    };
+  };
+  set_lossy_loop(main_, 173);
+  set_lossy_loop(standby_, 131);
+  standby_.encoder.latency_packets = 30ms / kPacketInterval;
+  encode_for(14s);
+  network_.run_for(kDelay + 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(releases_.size(), 2800), "actual: 3174 vs 2800");
+}
+
 class StandbyDropoutTest : public StandbyTest {
  protected:
   void start_dropout(Duration duration) {
