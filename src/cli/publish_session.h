@@ -69,7 +69,7 @@ class PublishSession {
   InputPackets marked_packets_;
   Sample sample_;
   Instant predecessor_stopping_time_ = kLongAgo;  // When an ingest last reported a stopping predecessor.
-  bool was_accepted_ = false;  // As the active publisher or as the standby.
+  bool was_accepted_ = false;                     // As the active publisher or as the standby.
   bool has_signal_arrived_ = false;
   Instant signal_time_ = kLongAgo;
   bool is_refused_ = false;  // Finally, and before any signal.
