@@ -1,4 +1,4 @@
-# Five sweep seeds miss packets beside a healthy path (open)
+# Some sweep seeds miss packets beside a healthy path (open)
 
 **Found by** `feedrelay-lab sweep` (model-run). Each scenario of `generate SEED --reduce` also ran with seeds from 1000000 on. The causes differ, and no fix was tried.
 
@@ -9,3 +9,5 @@
 | 5000763 | 0 of 16 | After a cut, a throttled edge offers a penalty of 0 until its subscriber has 39 ms left. A subscriber does not hedge without a known fault | None: only this seed is known to fail |
 | 7001302 | 4 of 16 | From reading: after a pause as long as the delay, `StandbyMonitor::add_checkpoint` discards the last checkpoint that the gateways cover. A takeover then cuts after packets that they lack | `takeover-just-after-encoder-pause` |
 | 7000393 | 5 of 16; 7 without any event | Not traced. On its slow feeds, a loss burst of 8 datagrams can last for much of the delay of 400 ms | `loss-bursts-on-slow-feeds` |
+
+Seeds 7000887, 8000432, 8000724, 8001256, 8001504 and 8001904 fail too. They are not traced, and have no test.
