@@ -34,7 +34,7 @@ capacity sheds load up to 4 s later. The kernel timestamps every datagram. A dam
 **Still open.** On a full shared host, a region that is late still needs about a fifth more CPU time than one that is on time, so it stays late while the load lasts. Delivery no longer stops, but most packets are missed.
 One run each, on a virtual machine whose speed varied by a factor of two, and with other load:
 
-| Run | Before the damping | Now |
+| Run | Before the damping | With it |
 |---|---|---|
 | `thousand-nodes` on 22 cores | 9.7 million missed | 2.6 million missed; 8% to 55% of the healthy rate is delivered |
 | `weak-subscribers` on 14 cores | 18.3 million missed | 5.6 million missed; the emulator's two threads are up to 2.4 s behind |
