@@ -9,6 +9,7 @@ namespace {
 class SlowLink : public testing::Test {
  protected:
   static constexpr uint8_t kClientHost = 101;
+  static constexpr Duration kRebuildTimeout = 200s;
   static constexpr double kRecordedBytes = 8000 * kMaxPayloadBytes / 2.0;
 
   SlowLink() {
@@ -46,11 +47,12 @@ class SlowLink : public testing::Test {
     return to_seconds(record.packet_time - start_time);
   }
 
+  // Returns kRebuildTimeout if the rebuild does not end.
   double measure_rebuild_seconds(size_t index) {
     const Instant start_time = cluster_.network.get_time();
     cluster_.wipe_archive(index);
     cluster_.start_archive(index);
-    EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_status(index).is_caught_up; }, 200s));
+    cluster_.run_until([&] { return cluster_.get_status(index).is_caught_up; }, kRebuildTimeout);
     return to_seconds(cluster_.network.get_time() - start_time);
   }
 
@@ -89,7 +91,7 @@ TEST_F(SlowLink, ARebuildLeavesThePeerBehindItAndStoresEachPacketOnce) {
 
 TEST_F(SlowLink, ARebuildBehindItDuplicatesLittleTraffic) {
   limit_rate(2, 2, 0.8);
-  measure_rebuild_seconds(2);
+  EXPECT_LT(measure_rebuild_seconds(2), to_seconds(kRebuildTimeout));
   EXPECT_LT(delivered_bytes_ / kRecordedBytes, 1.3);
 }
 
