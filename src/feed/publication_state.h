@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/air_time.h"
+#include "base/epoch_link.h"
 #include "feed/reference_clock.h"
 
 namespace feedrelay {
@@ -27,6 +28,11 @@ struct EpochRecord {
   Duration timestamp_correction{};
   // Set by the spool while the corrected timestamps follow that clock, so that a later publisher can finalize them.
   std::optional<ProvisionalClock> provisional_clock;
+  // The publisher sets each of these no later than it passes on the first packet that they describe, except that an
+  // epoch which is accepted after its first packet gets its link and its role then.
+  std::optional<EpochLink> link;
+  EpochRole role = EpochRole::kUnknown;
+  RangeSet encoder_switch_sequences;  // Each may be the first packet from another encoder. Only grows.
 
   bool operator==(const EpochRecord&) const = default;
   template <class Visitor>
@@ -58,11 +64,20 @@ struct UnairedInput {
   }
 };
 
-// Both add samples to `clock`. Only the Publisher writes the rest.
+// What a spool has stored of the publishers that used it before this one.
+struct SpoolHistory {
+  uint64_t spool_id = 0;                        // Random and not zero. It lasts as long as the spool's directory.
+  Term last_term;                               // The highest one of their links.
+  std::optional<StreamPosition> last_position;  // The end of the spooled packets of their last linked epoch.
+  WallTime last_timestamp;                      // Of the packet before that position.
+};
+
+// Both add samples to `clock`. The Saver writes `spool_history`, and only the Publisher writes the rest.
 struct PublicationState {
   uint64_t monotonic_clock_id = 0;  // Equal in processes whose monotonic clocks are comparable. Zero if unknown.
   ReferenceClock clock;
   EpochRecords epochs;
+  std::optional<SpoolHistory> spool_history;  // Empty until the spool has loaded its files, and without a spool.
   std::optional<StampedEpoch> stamped_epoch;
   std::optional<UnairedInput> unaired_input;
   // The tentative epoch whose input still waits for its sequence numbers. Only a later publisher saves that.

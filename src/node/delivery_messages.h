@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/stream_position.h"
 #include "node/certificate_summary.h"
-#include "node/stream_position.h"
 #include "wire/codec.h"
 
 namespace feedrelay {

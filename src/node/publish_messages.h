@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "admission/verdict.h"
+#include "base/epoch_link.h"
 #include "connection/failure_timeout.h"
 #include "node/gateway_coverage.h"
 #include "node/loop_detector.h"
@@ -70,22 +70,6 @@ struct FirstPacket {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(time, payload_hash);
-  }
-};
-
-// Orders all publishers of a feed. One that goes on the air takes the number after the highest that its ingests know.
-struct Term {
-  uint64_t number = 0;  // Zero until then.
-  WallTime start_time;
-  uint64_t publisher_id = 0;  // It stays when the publisher starts an epoch, or raises `number`.
-
-  // Two publishers have equal numbers only if the later one did not know of the earlier one, which stays on the air.
-  bool outranks(const Term& other) const {
-    return std::tie(number, other.start_time, publisher_id) > std::tie(other.number, start_time, other.publisher_id);
-  }
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(number, start_time, publisher_id);
   }
 };
 

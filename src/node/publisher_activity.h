@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/stream_position.h"
 #include "base/units.h"
-#include "node/stream_position.h"
 
 namespace feedrelay {
 

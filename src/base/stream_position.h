@@ -9,6 +9,7 @@ struct StreamPosition {
   EpochId epoch{};
   Sequence end = 0;  // One past the last packet.
 
+  bool operator==(const StreamPosition&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(epoch, end);

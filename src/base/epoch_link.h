@@ -1,0 +1,68 @@
+// Where an epoch continues its feed. The publisher that decides a handover records that once, and readers follow it.
+#pragma once
+
+#include <optional>
+#include <tuple>
+
+#include "base/stream_position.h"
+#include "base/units.h"
+
+namespace feedrelay {
+
+// Orders all publishers of a feed. One that goes on the air takes the number after the highest that its ingests know.
+struct Term {
+  uint64_t number = 0;  // Zero until then.
+  WallTime start_time;
+  uint64_t publisher_id = 0;  // It stays when the publisher starts an epoch, or raises `number`.
+
+  // Two publishers have equal numbers only if the later one did not know of the earlier one, which stays on the air.
+  bool outranks(const Term& other) const {
+    return std::tie(number, other.start_time, publisher_id) > std::tie(other.number, start_time, other.publisher_id);
+  }
+  bool operator==(const Term&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(number, start_time, publisher_id);
+  }
+};
+
+// How an epoch's first packet relates to the last one of its parent. The values are stored.
+enum class EpochJoin : uint8_t {
+  kEstimated = 0,  // The position was chosen by time. Payloads may repeat or be missing there.
+  kExact = 1,      // Both carry one stream, and the packets are adjacent in it.
+  kNewStream = 2,  // No payload is a copy of the parent's: another encoder, input after a break, or no parent.
+};
+
+constexpr const char* get_join_name(EpochJoin join) {
+  return join == EpochJoin::kExact ? "exact" : join == EpochJoin::kNewStream ? "new_stream" : "estimated";
+}
+
+// What an epoch's publisher was to the feed. The values are stored. A role only rises, so copies merge by the maximum.
+enum class EpochRole : uint8_t {
+  kUnknown = 0,  // Recorded by a release without roles.
+  kPending = 1,  // No ingest has decided on the input.
+  kRefused = 2,  // Another publisher had the feed.
+  kStandby = 3,  // A standby's recording, which never airs.
+  kActive = 4,   // The epoch has a link.
+};
+
+// Immutable. The feed consists of each linked epoch from its `first_sequence` to its child's `parent->end`.
+struct EpochLink {
+  EpochId epoch{};
+  Sequence first_sequence = 0;  // Earlier packets arrived while another publisher had the feed.
+  Term term;                    // Of two links with one parent, the one with the higher term continues the feed.
+  uint64_t spool_id = 0;        // Zero without a spool.
+  // Empty if the publisher knew of no earlier epoch. The parent's packets from `end` on are not part of the feed.
+  std::optional<StreamPosition> parent;
+  // This epoch's timestamp minus the parent's: of the same payload after an exact join, otherwise of the same instant.
+  Duration clock_offset{};
+  EpochJoin join = EpochJoin::kNewStream;
+
+  bool operator==(const EpochLink&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(epoch, first_sequence, term, spool_id, parent, clock_offset, join);
+  }
+};
+
+}  // namespace feedrelay
