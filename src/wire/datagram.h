@@ -63,6 +63,9 @@ class Network {
   // Sends `datagrams` in order, or drops them; never blocks and never calls back. They are valid only during the call.
   // Consecutive calls with the same packets are a fan-out: only the tags differ.
   virtual void send(const Route& route, std::span<const Datagram> datagrams) = 0;
+  // True while the host holds datagrams for `route` that its kernel has had no room for. Further ones queue behind
+  // them, so a sender keeps its media until this is false again. The host then polls the node.
+  virtual bool is_send_blocked(const Route& /*route*/) const { return false; }
   // True if datagrams that are in the packet memory cost less to send than tagged ones.
   virtual bool has_zero_copy() const { return false; }
   // During a poll: true if the host has left datagrams unread, so that the node could be polled.
@@ -70,6 +73,11 @@ class Network {
   // When the oldest datagram arrived that the node has not finished receiving, or kNever if the host keeps up. A peer's
   // silence is measured up to this time, because its answer may be among the later datagrams.
   virtual Instant get_input_time() const { return kNever; }
+  // During Node::receive: for how long the datagrams have waited in the socket.
+  virtual Duration get_receive_wait() const { return {}; }
+  // How often a full receive buffer has dropped input so far. One drop is a datagram or a whole GRO batch. It may cost
+  // a system call.
+  virtual uint64_t read_receive_drop_count() const { return 0; }
 };
 
 // A host that is still receiving after this long polls its node, so that timers and control stay responsive.
@@ -84,6 +92,8 @@ class Node {
   // Does the work that is due and returns the next deadline. Call it at that deadline, and once after any number of
   // other calls on the node.
   virtual Instant poll(Instant now) = 0;
+  // Aborts through FEEDRELAY_CHECK if an invariant is violated. The simulator calls it after every poll.
+  virtual void check_invariants(Instant /*now*/) const {}
 };
 
 }  // namespace feedrelay
