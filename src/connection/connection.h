@@ -26,7 +26,7 @@ enum class CloseReason : uint8_t {
   kExpired,           // A certificate has expired.
   kRevoked,      // The peer says that this end's certificate is revoked, or the acceptor knows that the dialler's is.
   kPeerRevoked,  // The dialler knows that the acceptor's certificate is revoked. Never on the wire.
-  kVersionMismatch,  // The acceptor speaks another version of the protocol. Never on the wire.
+  kVersionMismatch,  // The peer speaks another version of the protocol.
   kIssuerRevoked,    // The gateway that vouched for the peer is revoked. The peer sees kClosedByPeer.
 };
 

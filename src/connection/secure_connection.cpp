@@ -5,7 +5,6 @@
 #include "base/prefetch.h"
 #include "connection/connection_frames.h"
 #include "connection/media_tags.h"
-#include "connection/version_refusal.h"
 #include "security/protocol_version.h"
 #include "wire/codec.h"
 
@@ -18,8 +17,8 @@ constexpr Duration kListPause = 2min;
 
 // Only the reasons that concern certificates mean the same at both ends.
 CloseReason translate_peer_reason(CloseReason reason) {
-  const bool is_shared =
-      reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked;
+  const bool is_shared = reason == CloseReason::kUntrusted || reason == CloseReason::kExpired ||
+                         reason == CloseReason::kRevoked || reason == CloseReason::kVersionMismatch;
   return is_shared ? reason : CloseReason::kClosedByPeer;
 }
 
@@ -41,21 +40,22 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     if (const std::optional<Route>& route = handshake.routes[path_index]) set_route(path_index, *route);
   }
+  const int peer_version = handshake.result.protocol_version;
   install_keys(now, std::move(handshake.result));
+  if (peer_version != kProtocolVersion) {
+    ++table_.get_counters().failed_handshakes;
+    table_.report_version_mismatch(peer_, peer_version);
+    return close(CloseReason::kVersionMismatch);
+  }
   poll(now);  // Checks the certificates and sets the deadline.
   if (phase_ == Phase::kClosed) {
     ++table_.get_counters().failed_handshakes;
     return;
   }
-  if (peer_version_ == kProtocolVersion) {
-    count_completed_handshake();
-    handler_ = accept(now, *this);
-    if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
-    if (!is_resumed_) send_own_ticket(now);
-  } else {
-    ++table_.get_counters().failed_handshakes;
-    table_.report_version_mismatch(peer_, peer_version_);
-  }
+  count_completed_handshake();
+  handler_ = accept(now, *this);
+  if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
+  if (!is_resumed_) send_own_ticket(now);
   send_frame_on_all_paths(encode_message(ConfirmFrame{}));
 }
 
@@ -66,7 +66,6 @@ void SecureConnection::count_completed_handshake() {
 
 void SecureConnection::install_keys(Instant now, HandshakeResult result) {
   peer_ = std::move(result.peer);
-  peer_version_ = static_cast<uint8_t>(result.protocol_version);
   is_resumed_ = result.is_resumed;
   if (result.issuer) issuer_ = std::make_unique<Identity>(std::move(*result.issuer));
   send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
@@ -152,13 +151,6 @@ void SecureConnection::receive_control(Instant now, const Route& route, const Co
     return;
   }
   path.replay_window.insert(header.counter);
-  if (handler_ == nullptr) {
-    // The connection ends at its idle timeout, which nothing restarts.
-    if (header.is_frame) return;
-    if (const auto refusal = encode_version_refusal(plaintext, peer_version_, get_environment().get_wall_time(now)))
-      send_on_all_paths(*refusal);
-    return;
-  }
   record_authentic_input(now);
   if (!is_joined) record_datagram_size(header.path_index, datagram.get_size());
   if (header.is_frame) receive_frame(now, header.path_index, plaintext);

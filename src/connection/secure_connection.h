@@ -151,10 +151,9 @@ class SecureConnection final : public Connection {
   ConnectionTable& table_;
   Network& network_;
   absl::InlinedVector<PathState, 1> paths_;
-  ConnectionHandler* handler_ = nullptr;  // Null if the dialler speaks another version.
+  ConnectionHandler* handler_ = nullptr;  // Null until an accepted connection has been announced.
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;
-  uint8_t peer_version_ = 0;
   bool is_resumed_ = false;
   bool accepts_delegated_tickets_ = false;
   bool may_list_packets_ = false;

@@ -1,12 +1,10 @@
 // SecureConnection's frames that replicate revocations, and that confirm them to the operator.
 #include "connection/connection_frames.h"
 #include "connection/secure_connection.h"
-#include "security/protocol_version.h"
 
 namespace feedrelay {
 
 Instant SecureConnection::poll_revocations(Instant now) {
-  if (peer_version_ != kProtocolVersion) return kNever;
   for (const Buffer& frame : revocation_sender_.poll(now, get_revocations(), peer_)) send_frame_on_all_paths(frame);
   return revocation_sender_.get_deadline();
 }

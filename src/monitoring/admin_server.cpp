@@ -13,6 +13,7 @@
 #include "monitoring/dashboard_assets.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/native_address.h"
+#include "security/protocol_version.h"
 
 namespace feedrelay {
 namespace {
@@ -84,6 +85,7 @@ Response create_report_response(const AdminOptions& options, std::string_view pa
   root.add_text("name", options.name);
   root.add_state("role", "The role of this process.", options.role);
   root.add_state("version", "The version of this process.", FEEDRELAY_VERSION);
+  root.add_gauge("protocol_version", "The version of the protocol that this process speaks.", kProtocolVersion);
   options.write_status(report);
   if (path == "/metrics") return {MHD_HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", report.format_metrics()};
   if (path == "/status") return {MHD_HTTP_OK, kJson, report.format_json()};

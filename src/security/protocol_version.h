@@ -5,9 +5,10 @@
 
 namespace feedrelay {
 
-inline constexpr int kProtocolVersion = 3;
+inline constexpr int kProtocolVersion = 4;
 // In the format of RFC 7301, newest first. The older names only serve to learn the version of a peer that is refused.
 inline constexpr std::string_view kAlpnList =
+    "\013feedrelay/4"
     "\013feedrelay/3"
     "\013feedrelay/2";
 

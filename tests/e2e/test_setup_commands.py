@@ -15,7 +15,7 @@ def read_files(directory):
 
 
 def test_version_and_usage():
-    assert re.fullmatch(r"feedrelay \d+\.\d+\.\d+\n", run_feedrelay("--version").stdout)
+    assert re.fullmatch(r"feedrelay \d+\.\d+\.\d+ \(protocol 4\)\n", run_feedrelay("--version").stdout)
     assert "subcommand is required" in run_feedrelay(expected_status=2).stderr
     assert "rleay" in run_feedrelay("rleay", expected_status=2).stderr
 

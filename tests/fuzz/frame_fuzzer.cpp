@@ -4,7 +4,6 @@
 
 #include "connection/connection_frames.h"
 #include "connection/secure_connection.h"
-#include "connection/version_refusal.h"
 #include "tests/support/fuzzed_fields.h"
 #include "tests/support/test_endpoint.h"
 
@@ -51,7 +50,6 @@ void run_frames(FuzzedDataProvider& input) {
     Connection* const sender = ends[input.ConsumeBool() ? 1 : 0]->connection;
     const Buffer frame = create_frame(input, ticket);
     if (sender == nullptr || frame.empty() || frame.size() > kMaxMessageBytes) continue;
-    for (const int version : {1, 2}) encode_version_refusal(frame, version, kTestStartWallTime);
     FEEDRELAY_CHECK(!edge_keys.open_token(frame, kTestStartWallTime));
     static_cast<SecureConnection*>(sender)->send_frames_once(std::array{frame});
     sender->send_message(0, Buffer(kMaxMessageBytes, 1));
