@@ -11,6 +11,7 @@
 
 #include "feed/epoch.h"
 #include "feed/epoch_history.h"
+#include "wire/service_rank.h"
 
 namespace feedrelay {
 
@@ -19,11 +20,14 @@ struct Demand {
   Instant first_slot = kNever;   // Every packet from this slot on.
   Duration reserve{};            // The longest one-way delay from this node to a subscriber.
   Instant query_end = kLongAgo;  // Until then, a peer waits for an offer.
+  Audience audience;
+  uint32_t stream_count = 0;  // The live streams that this node sends.
 };
 
-constexpr Demand merge_demands(const Demand& left, const Demand& right) {
+inline Demand merge_demands(Demand left, const Demand& right) {
+  left.audience.merge(right.audience);
   return {std::min(left.first_slot, right.first_slot), std::max(left.reserve, right.reserve),
-          std::max(left.query_end, right.query_end)};
+          std::max(left.query_end, right.query_end), left.audience, left.stream_count + right.stream_count};
 }
 
 struct FeedCounters {

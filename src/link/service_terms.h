@@ -1,21 +1,12 @@
 // What admission control grants a subscriber's link.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <string>
 
-#include "base/units.h"
+#include "wire/service_rank.h"
 
 namespace feedrelay {
-
-// A worker that cannot serve all of its links serves the lower ranks.
-struct ServiceRank {
-  int64_t negated_priority = 0;
-  WallTime admission_time;
-
-  auto operator<=>(const ServiceRank&) const = default;
-};
 
 // Before every subscription.
 inline constexpr ServiceRank kRelayRank{INT64_MIN};
