@@ -11,16 +11,20 @@ namespace {
 constexpr size_t kSizeOffset = 8;
 constexpr size_t kRecordHeaderBytes = 10;
 constexpr uint16_t kKeyframeBit = 0x8000;
+constexpr uint16_t kRtpStepUnit = 0x800;
+static_assert(kMaxPayloadBytes < kRtpStepUnit && (kMaxRtpStep + 1) * kRtpStepUnit == kKeyframeBit);
 
-size_t read_payload_size(const uint8_t* record) { return load_integer<uint16_t>(record + kSizeOffset) % kKeyframeBit; }
+size_t read_payload_size(const uint8_t* record) { return load_integer<uint16_t>(record + kSizeOffset) % kRtpStepUnit; }
 
 }  // namespace
 
 PacketRecord PacketRun::Iterator::operator*() const {
+  const auto size_field = load_integer<uint16_t>(record_ + kSizeOffset);
   return {.sequence = sequence_,
           .timestamp = WallTime{Duration{load_integer<int64_t>(record_)}},
-          .is_keyframe = load_integer<uint16_t>(record_ + kSizeOffset) >= kKeyframeBit,
-          .payload = {record_ + kRecordHeaderBytes, read_payload_size(record_)}};
+          .is_keyframe = size_field >= kKeyframeBit,
+          .payload = {record_ + kRecordHeaderBytes, read_payload_size(record_)},
+          .rtp_step = static_cast<uint8_t>(size_field % kKeyframeBit / kRtpStepUnit)};
 }
 
 PacketRun::Iterator& PacketRun::Iterator::operator++() {
@@ -31,11 +35,13 @@ PacketRun::Iterator& PacketRun::Iterator::operator++() {
 
 void PacketRun::append(const PacketRecord& record) {
   if (range_.is_empty()) range_ = {record.sequence, record.sequence};
-  FEEDRELAY_CHECK(record.sequence == range_.end && record.payload.size() <= kMaxPayloadBytes);
+  FEEDRELAY_CHECK(record.sequence == range_.end && record.payload.size() <= kMaxPayloadBytes &&
+                  record.rtp_step <= kMaxRtpStep);
   std::array<uint8_t, kRecordHeaderBytes> header;
   store_integer(header.data(), record.timestamp.time_since_epoch().count());
   store_integer(&header[kSizeOffset],
-                static_cast<uint16_t>(record.payload.size() | (record.is_keyframe ? kKeyframeBit : 0)));
+                static_cast<uint16_t>(record.payload.size() + size_t{record.rtp_step} * kRtpStepUnit +
+                                      (record.is_keyframe ? kKeyframeBit : 0)));
   records_.insert(records_.end(), header.begin(), header.end());
   records_.insert(records_.end(), record.payload.begin(), record.payload.end());
   ++range_.end;

@@ -26,6 +26,11 @@ struct PacketRecord {
   WallTime timestamp;
   bool is_keyframe = false;
   Bytes payload;
+  uint8_t rtp_step = 0;  // As in PacketHeader.
+
+  static PacketRecord from_header(const PacketHeader& header, Bytes payload) {
+    return {header.sequence, header.timestamp, header.is_keyframe, payload, header.rtp_step};
+  }
 };
 
 class PacketRun {
@@ -70,7 +75,8 @@ class PacketRun {
   bool is_well_formed() const;
 
   SequenceRange range_;
-  // For each packet: timestamp in ns (8), payload size with the keyframe flag in its top bit (2), payload.
+  // For each packet: timestamp in ns (8), the keyframe flag, the RTP step and the payload size in 1, 4 and 11 bits (2),
+  // payload.
   Buffer records_;
 };
 

@@ -17,6 +17,7 @@ namespace {
 constexpr Sequence kSequenceLimit = Sequence{3} << 62;
 // A multiple of the number of messages that compute_digests hashes in parallel.
 constexpr size_t kDigestGroupSize = 32;
+constexpr int kRtpStepShift = 4;  // In the flags.
 
 }  // namespace
 
@@ -34,7 +35,8 @@ PacketHeader Packet::read_header(Bytes body) {
   return {.epoch = load_integer<EpochId>(&body[kMediaEpochOffset]),
           .sequence = read_sequence(body),
           .timestamp = WallTime{Duration{load_integer<int64_t>(&body[kMediaTimestampOffset])}},
-          .is_keyframe = (body[kMediaFlagsOffset] & kKeyframeFlag) != 0};
+          .is_keyframe = (body[kMediaFlagsOffset] & kKeyframeFlag) != 0,
+          .rtp_step = static_cast<uint8_t>(body[kMediaFlagsOffset] >> kRtpStepShift)};
 }
 
 PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
@@ -73,11 +75,12 @@ const Packet* PacketBuilder::add_parsed(Bytes body) {
 }
 
 const Packet* PacketBuilder::add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key) {
-  FEEDRELAY_CHECK(payload.size() <= kMaxPayloadBytes);
+  FEEDRELAY_CHECK(payload.size() <= kMaxPayloadBytes && header.rtp_step <= kMaxRtpStep);
   uint8_t* body = add_packet(header, kMediaHeaderBytes + payload.size());
   body[0] = static_cast<uint8_t>(DatagramType::kMedia);
   body[kWorkerByteOffset] = 0;
-  body[kMediaFlagsOffset] = header.is_keyframe ? kKeyframeFlag : 0;
+  body[kMediaFlagsOffset] =
+      static_cast<uint8_t>((header.is_keyframe ? kKeyframeFlag : 0) | header.rtp_step << kRtpStepShift);
   store_integer(body + kMediaEpochOffset, header.epoch);
   store_integer(body + kMediaSequenceOffset, header.sequence);
   store_integer(body + kMediaTimestampOffset, header.timestamp.time_since_epoch().count());

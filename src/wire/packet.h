@@ -23,11 +23,16 @@ inline constexpr size_t kMediaOverheadBytes = kMediaHeaderBytes + kTagBytes + 28
 
 using Block = std::array<uint8_t, 16>;
 
+inline constexpr uint8_t kMaxRtpStep = 15;
+
 struct PacketHeader {
   EpochId epoch{};
   Sequence sequence = 0;
   WallTime timestamp;
   bool is_keyframe = false;
+  // The input's RTP sequence number minus that of the epoch's previous packet, from which replay orders the losses of
+  // two inputs. Zero if it is unknown or exceeds kMaxRtpStep.
+  uint8_t rtp_step = 0;
 };
 
 class MediaKey;
