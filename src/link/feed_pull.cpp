@@ -244,6 +244,7 @@ FeedRequest FeedPull::build_request(Instant now, const FeedProgress& progress) c
   const Instant first_slot = feed.get_first_missing_slot(std::max(now, pull_.begin));
   request.margin = first_slot - now;
   request.reserve = feed.demand.reserve;
+  request.audience = feed.demand.audience;
   if (pull_.end != kNever) request.span = pull_.end - first_slot;
   if (progress.history) request.history_revisions = progress.history->revisions;
   for (const Epoch* epoch : select_epochs(feed, progress, first_slot)) {

@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "wire/codec.h"
 #include "wire/media_key.h"
+#include "wire/service_rank.h"
 
 namespace feedrelay {
 
@@ -195,6 +196,8 @@ struct Offer {
   uint16_t fetch_ms = 0;
   // Many feeds of the node, or of an edge's gateway, are late. Their duplicates would add up to an overload.
   bool is_busy = false;
+  Shortage shortage = Shortage::kNone;  // The node, or one of its chain, sheds the feed for the lack of this.
+  bool is_shed_here = false;            // By the node itself. It is not sent.
   // The slot of the newest heartbeat that has reached the chain, on the local clock. It is sent as
   // FeedProgress::heartbeat_margin_ms.
   Instant heartbeat_slot = kLongAgo;
@@ -202,11 +205,12 @@ struct Offer {
   uint32_t get_chain_penalty() const { return penalty & ~kLacksPacketsBeforeCut; }
   // Times vary all the time, and are no news.
   bool operator==(const Offer& other) const {
-    return penalty == other.penalty && path == other.path && is_busy == other.is_busy;
+    return penalty == other.penalty && path == other.path && is_busy == other.is_busy && shortage == other.shortage &&
+           is_shed_here == other.is_shed_here;
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(penalty, path, round_trip_ms, fetch_ms, is_busy);
+    visit(penalty, path, round_trip_ms, fetch_ms, is_busy, shortage);
   }
 };
 
@@ -295,10 +299,11 @@ struct FeedRequest {
   std::optional<Duration> span;  // From that slot to the end of the requested range, unless the range is open.
   // Acknowledges a HistoryPart.
   std::optional<SequenceRange> history_revisions;
+  Audience audience;  // A subscriber sends none.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, margin, reserve, epochs, pull_number, span);
+    visit(feed, margin, reserve, epochs, pull_number, span, audience);
     visit_packed(visit, mode, history_revisions);
   }
 };
