@@ -120,6 +120,8 @@ class EdgeSelector : public AdmissionService {
   virtual void mark_busy(Instant now, PeerId peer) = 0;
   // The health of an edge has changed, or whether the subscriber needs candidates.
   virtual void review_edges(Instant now) = 0;
+  // Later requests go to `gateways`. The edges stay.
+  virtual void replace_gateways(Instant now, std::vector<NodeContact> gateways) = 0;
 };
 
 std::unique_ptr<EdgeSelector> create_edge_selector(const Environment& environment, std::vector<NodeContact> gateways,

@@ -89,6 +89,15 @@ void DirectoryClient::close() {
   clear_refusals();
 }
 
+void DirectoryClient::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
+  for (Gateway& gateway : gateways_) disconnect_gateway(gateway);
+  clear_refusals();
+  gateways_.clear();
+  for (NodeContact& contact : gateways) gateways_.push_back({std::move(contact)});
+  dial_count_ = 0;
+  hedge_time_ = now;
+}
+
 DirectoryClient::Gateway* DirectoryClient::find_gateway(PeerId peer) {
   const auto gateway = std::ranges::find_if(gateways_, [peer](const Gateway& entry) { return entry.peer == peer; });
   return gateway != gateways_.end() ? &*gateway : nullptr;

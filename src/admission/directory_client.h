@@ -32,6 +32,8 @@ class DirectoryClient {
   void end_request(Instant now);
   // Ends the request and closes all connections.
   void close();
+  // Closes all connections. A pending request goes to `gateways`.
+  void replace_gateways(Instant now, std::vector<NodeContact> gateways);
 
   // These four ignore peers other than gateways.
   void mark_reachable(Instant now, PeerId peer);

@@ -100,6 +100,11 @@ class Selector final : public EdgeSelector {
 
   void review_edges(Instant now) override { reconcile(now); }
 
+  void replace_gateways(Instant now, std::vector<NodeContact> gateways) override {
+    directory_.replace_gateways(now, std::move(gateways));
+    reconcile(now);
+  }
+
  private:
   void report_verdict(Instant now, const Verdict& verdict) {
     if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason) return;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "media/write_deadline.h"
 #include "runtime/real_time_priority.h"
 #include "runtime/time_slice.h"
 
@@ -35,10 +36,18 @@ void FeedReceiver::attach_monitor(NodeMonitor& monitor) {
 void FeedReceiver::start(std::function<void()> on_end) {
   thread_ = std::thread([this, on_end = std::move(on_end)] {
     receive_feed();
+    has_ended_ = true;
     finish_outputs();
     on_end();
     // The samplers go on while other feeds run.
     while (!is_stop_requested_) loop_.run();
+  });
+}
+
+void FeedReceiver::apply_profile(const ProfileUpdate& update) {
+  loop_.post([this, update](Instant now) {
+    subscriber_.replace_gateways(now, update.gateways);
+    if (update.credentials) subscriber_.replace_credentials(now, *update.credentials);
   });
 }
 
@@ -58,6 +67,7 @@ void FeedReceiver::receive_feed() {
   // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
   const Poller delivery_poller(loop_, [this](Instant now) { return poll_outputs(now); });
   request_short_time_slice();
+  WriteDeadline::prepare_thread();
   loop_.run();
   watchdog_.reset();
   subscriber_.close();

@@ -10,6 +10,7 @@
 
 #include "cli/client_setup.h"
 #include "cli/command.h"
+#include "cli/profile_reloader.h"
 #include "media/delivery.h"
 #include "monitoring/node_monitor.h"
 #include "node/output_loss_counter.h"
@@ -36,6 +37,9 @@ class FeedReceiver final : private SubscriberListener {
 
   // Calls `on_end` on the new thread, after a final refusal, the failure of all outputs, or request_stop.
   void start(std::function<void()> on_end);
+  // These two are callable from any thread. A feed that has ended ignores the update.
+  void apply_profile(const ProfileUpdate& update);
+  bool has_ended() const { return has_ended_; }
   void request_stop();
   // Follows request_stop. The status is kFailure if any output has failed.
   ExitStatus join();
@@ -101,6 +105,7 @@ class FeedReceiver final : private SubscriberListener {
   std::optional<Sampler<FeedSample>> sampler_;
   std::optional<ThreadWatchdog> watchdog_;
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<bool> has_ended_ = false;
   std::thread thread_;
 };
 

@@ -46,7 +46,7 @@ Result<> wait_for_admin_port(const SocketAddress& address) {
 }
 
 ExitStatus run_publish(const PublishArguments& arguments) {
-  exit_on_stop_signals();
+  prepare_node_signals();
   for (const int number : {SIGUSR1, SIGUSR2}) SignalWatcher::queue_signal(number);
   Result<ClientSetup> setup = ClientSetup::load(arguments);
   const Result<InputGroupOptions> inputs =

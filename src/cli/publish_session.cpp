@@ -141,7 +141,7 @@ ExitStatus PublishSession::run() {
   const HostedNode hosted_publisher(loop_, network_, publisher_);
   std::optional<HostedNode> hosted_saver;
   if (saver_) hosted_saver.emplace(loop_, *saver_network_, *saver_);
-  const SignalWatcher signals(loop_, {SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+  const SignalWatcher signals(loop_, list_stop_signals({SIGHUP, SIGUSR1, SIGUSR2}),
                               [this](Instant now, int number) { handle_signal(now, number); });
   NodeMonitor monitor;
   monitor.add_worker(loop_, network_, [this](Instant now) { return publisher_.get_status(now); });
@@ -239,6 +239,7 @@ Instant PublishSession::start_unaccepted_input(Instant now) {
 void PublishSession::handle_signal(Instant now, int signal_number) {
   if (signal_number == SIGUSR1 || signal_number == SIGUSR2)
     return inputs_.select_input(signal_number == SIGUSR1 ? 0 : 1);
+  if (signal_number == SIGHUP) return spdlog::info("SIGHUP has no effect: a publisher reads its profile at the start");
   if (now < signal_time_ + kMinSignalInterval) return;
   signal_time_ = now;
   if (std::exchange(has_signal_arrived_, true)) return loop_.stop();

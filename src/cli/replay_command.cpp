@@ -46,7 +46,7 @@ class ReplaySession final : private ReplayListener {
   explicit ReplaySession(ReplaySetup& setup) : setup_(setup) {}
 
   ExitStatus run(ClientNetwork& network) {
-    const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [this](Instant, int) {
+    const SignalWatcher signals(loop_, list_interrupt_signals(), [this](Instant, int) {
       is_interrupted_ = true;
       loop_.stop();
     });
@@ -181,7 +181,7 @@ class ReplaySession final : private ReplayListener {
 
 Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
   // From here on, a signal is left to the session, which marks the events and the output as incomplete.
-  for (const int number : {SIGINT, SIGTERM}) SignalWatcher::queue_signal(number);
+  for (const int number : list_interrupt_signals()) SignalWatcher::queue_signal(number);
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return tl::unexpected(events.error().add_context("--events"));
   setup.events = std::move(*events);

@@ -63,10 +63,30 @@ void write_delivery_status(const Receivers& receivers, StatusReport& report) {
   write_counters(report.get_root().add_section("delivery"), total);
 }
 
-// Runs until a signal, or until every feed has ended.
+void reload_profile(ProfileReloader& reloader, Receivers& receivers, EventWriter& events) {
+  std::vector<std::string> feeds;
+  for (const auto& [feed, receiver] : receivers) {
+    if (!receiver.has_ended()) feeds.push_back(feed);
+  }
+  const Result<ProfileUpdate> update = reloader.reload_profile(feeds, read_wall_clock());
+  if (!update) {
+    spdlog::error("the profile is rejected, and the previous one stays in use: {}", update.error().message);
+    return events.write_event("profile_rejected", {{"reason", update.error().message}});
+  }
+  for (auto& [feed, receiver] : receivers) receiver.apply_profile(*update);
+  const std::string serial = reloader.get_identity().serial;
+  spdlog::info("reloaded the profile; the certificate {} {}", update->credentials ? "is now" : "stays", serial);
+  events.write_event("profile_reloaded", {{"serial", serial}});
+}
+
+// Runs until a stop signal, or until every feed has ended.
 ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Receivers& receivers) {
   EventLoop loop;
-  const SignalWatcher signals(loop, {SIGINT, SIGTERM}, [&](Instant, int) { loop.stop(); });
+  ProfileReloader reloader(profile_path, setup.profile, setup.credentials);
+  const SignalWatcher signals(loop, list_stop_signals({SIGHUP}), [&](Instant, int signal_number) {
+    if (signal_number != SIGHUP) return loop.stop();
+    reload_profile(reloader, receivers, setup.events);
+  });
   NodeMonitor monitor(true);
   for (auto& [feed, receiver] : receivers) receiver.attach_monitor(monitor);
   const auto admin_server = AdminServer::start(
@@ -74,7 +94,7 @@ ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Re
          monitor.write_status(report);
          write_uplink_status(monitor.get_sample().status.links, setup.interfaces, report);
          write_delivery_status(receivers, report);
-         write_certificate_status(setup.credentials.get_identity(), read_wall_clock(), report);
+         write_certificate_status(reloader.get_identity(), read_wall_clock(), report);
        }});
   if (!admin_server) return report_setup_failure(admin_server.error());
 
@@ -94,7 +114,10 @@ ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Re
   for (auto& [feed, receiver] : receivers) receiver.request_stop();
   std::set<ExitStatus> statuses;
   for (auto& [feed, receiver] : receivers) statuses.insert(receiver.join());
-  for (auto& [feed, receiver] : receivers) report_files.at(feed).store_reports(receiver.get_unsent_reports());
+  for (auto& [feed, files] : report_files) {
+    files.set_serial(reloader.get_identity().serial);
+    files.store_reports(receivers.at(feed).get_unsent_reports());
+  }
   if (const Result<> recorded = setup.events.flush(); !recorded)
     return report_failure(ExitStatus::kFailure, recorded.error());
   if (statuses.contains(ExitStatus::kFailure)) return ExitStatus::kFailure;
@@ -130,7 +153,7 @@ Result<std::unique_ptr<Output>> open_distinct_output(const SubscribeArguments& a
 }
 
 ExitStatus run_subscribe(const SubscribeArguments& arguments) {
-  exit_on_stop_signals();
+  prepare_node_signals();
   const Result<std::vector<Url>> urls = parse_outputs(arguments);
   if (!urls) return report_failure(ExitStatus::kBadUsage, urls.error());
   Result<ClientSetup> setup = ClientSetup::load(arguments);
@@ -175,7 +198,7 @@ CommandAction define_command(CLI::App& command) {
                    "Append to output files, so that a restart keeps the recording");
   command.footer(
       "Runs until SIGINT or SIGTERM (exit status 0) or a final refusal of every feed (3). It retries all else by "
-      "itself.");
+      "itself.\nSIGHUP reloads the profile; an invalid one is rejected and the old one stays.");
   return [arguments] { return run_subscribe(*arguments); };
 }
 

@@ -16,6 +16,8 @@ class UnsentReportFiles {
   UnsentReportFiles(const std::filesystem::path& profile_path, std::string serial, const std::string& feed);
 
   const std::vector<UnsentReport>& get_loaded_reports() const { return loaded_reports_; }
+  // The certificate with which later reports are stored.
+  void set_serial(std::string serial) { serial_ = std::move(serial); }
   // Writes `reports`, and removes the files of the other loaded ones.
   void store_reports(const std::vector<UnsentReport>& reports) const;
 

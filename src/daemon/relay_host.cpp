@@ -102,7 +102,7 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers)
 
 Result<> RelayHost::run(RelayHooks hooks) {
   hooks_ = std::move(hooks);
-  const SignalWatcher signals(control_loop_, {SIGHUP, SIGINT, SIGTERM}, [this](Instant now, int signal_number) {
+  const SignalWatcher signals(control_loop_, list_stop_signals({SIGHUP}), [this](Instant now, int signal_number) {
     if (signal_number == SIGHUP) return reload_config();
     return is_stopping_ ? stop() : start_draining(now);
   });

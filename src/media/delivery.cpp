@@ -81,6 +81,7 @@ void Delivery::on_source_changed(Instant /*now*/, bool is_silent) {
 
 void Delivery::report_suspension(Instant now, const std::string& reason) {
   flush_queue(now);
+  has_receiver_started_ = false;
   spdlog::warn("{}the subscription is suspended: {}", log_prefix_, reason);
   events_.write_event("suspended", {{"reason", reason}});
 }
@@ -100,7 +101,7 @@ Instant Delivery::poll(Instant now) {
     record_time_ = now + kRecordInterval;
   }
   if (!queue_.empty()) return now + kRetryInterval;
-  return std::min(record_time_, pending_gap_ ? retry_time_ : kNever);
+  return std::min(record_time_, pending_gap_ && !missed_start_cause_ ? retry_time_ : kNever);
 }
 
 void Delivery::finish(Instant now) {
@@ -118,6 +119,8 @@ void Delivery::update_connection(Instant now) {
   if (output_.is_connected(now) == is_connected_) return;
   is_connected_ = !is_connected_;
   awaits_keyframe_ = true;
+  has_receiver_started_ = false;
+  missed_start_cause_.reset();
   // What the output refused because its receiver had left is no gap.
   for (; !queue_.empty(); settle_first_packet()) ++counters_.unread_packets;
   spdlog::info("{}the output has {} receiver", log_prefix_, is_connected_ ? "a" : "no");
@@ -126,6 +129,7 @@ void Delivery::update_connection(Instant now) {
 
 void Delivery::write_timely_packets(Instant now) {
   drop_expired_packets(now);
+  if (missed_start_cause_) return;
   if (now < retry_time_) return mark_queue_blocked();
   write_packets(now);
 }
@@ -144,6 +148,7 @@ void Delivery::write_packets(Instant now) {
     if (is_blocked && has_dropped_packets) retry_time_ = now + kBlockedRetryInterval;
     return;
   }
+  has_receiver_started_ = true;
   if (!first_header_) {
     first_header_ = queue_.front().header;
     events_.write_event("started", describe_packet(*first_header_));
@@ -195,19 +200,28 @@ void Delivery::mark_queue_blocked() {
 
 void Delivery::drop_expired_packets(Instant now) {
   if (!queue_.empty() && queue_.front().deadline <= now) drop_packets(now, now + kGapReportTime);
+  if (!missed_start_cause_) return;
+  while (!queue_.empty() && !queue_.front().header.is_keyframe) drop_first_packet(now, *missed_start_cause_);
+  if (!queue_.empty()) missed_start_cause_.reset();
 }
 
 void Delivery::drop_packets(Instant now, Instant latest_deadline) {
-  for (; !queue_.empty() && queue_.front().deadline <= latest_deadline; remove_first_packet()) {
-    const PacketHeader& header = queue_.front().header;
-    const GapCause cause = queue_.front().cause;
-    if (pending_gap_ && (pending_gap_->range.end != header.sequence || pending_gap_->cause != cause))
-      report_pending_gap(now);
-    if (!pending_gap_) pending_gap_ = {header.epoch, {header.sequence, header.sequence}, cause};
-    ++pending_gap_->range.end;
-    ++(cause == GapCause::kOutputBlocked ? counters_.blocked_packets : counters_.late_packets);
-    ++counters_.gap_packets;
+  while (!queue_.empty() && queue_.front().deadline <= latest_deadline) {
+    const QueuedPacket& packet = queue_.front();
+    if (packet.header.is_keyframe && !has_receiver_started_) missed_start_cause_ = packet.cause;
+    drop_first_packet(now, missed_start_cause_.value_or(packet.cause));
   }
+}
+
+void Delivery::drop_first_packet(Instant now, GapCause cause) {
+  const PacketHeader& header = queue_.front().header;
+  if (pending_gap_ && (pending_gap_->range.end != header.sequence || pending_gap_->cause != cause))
+    report_pending_gap(now);
+  if (!pending_gap_) pending_gap_ = {header.epoch, {header.sequence, header.sequence}, cause};
+  ++pending_gap_->range.end;
+  ++(cause == GapCause::kOutputBlocked ? counters_.blocked_packets : counters_.late_packets);
+  ++counters_.gap_packets;
+  remove_first_packet();
 }
 
 // Removes a packet that is no gap.

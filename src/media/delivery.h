@@ -79,6 +79,7 @@ class Delivery final : public ReleaseListener {
   void mark_queue_blocked();
   void drop_expired_packets(Instant now);
   void drop_packets(Instant now, Instant latest_deadline);
+  void drop_first_packet(Instant now, GapCause cause);
   void settle_first_packet();
   void remove_first_packet();
   void report_pending_gap(Instant now);
@@ -98,6 +99,9 @@ class Delivery final : public ReleaseListener {
   Instant retry_time_ = kLongAgo;
   bool is_connected_ = true;
   bool awaits_keyframe_ = false;
+  bool has_receiver_started_ = false;  // The output has taken a packet since it connected or was suspended.
+  // Set while the receiver's first keyframe is in a gap. That gap extends to the next keyframe, with this cause.
+  std::optional<GapCause> missed_start_cause_;
 
   DeliveryCounters counters_;
   std::optional<PacketHeader> first_header_;

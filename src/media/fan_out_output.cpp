@@ -1,6 +1,7 @@
 #include "media/fan_out_output.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/clock.h"
 
@@ -29,13 +30,16 @@ bool FanOutOutput::is_connected(Instant /*now*/) {
 }
 
 Result<size_t> FanOutOutput::write(Instant now, Instant deadline, std::span<const Bytes> payloads) {
-  started_decoders_ = transport_->list_decoders();
-  return write_continuation(now, deadline, payloads);
+  std::vector<DecoderId> previous_decoders = std::exchange(started_decoders_, transport_->list_decoders());
+  Result<size_t> count = write_continuation(now, deadline, payloads);
+  // A decoder that has not got this keyframe waits for the next one.
+  if (count.value_or(0) == 0) started_decoders_ = std::move(previous_decoders);
+  return count;
 }
 
 Result<size_t> FanOutOutput::write_continuation(Instant /*now*/, Instant deadline, std::span<const Bytes> payloads) {
   Batch batch{.decoders = transport_->list_decoders(), .deadline = deadline};
-  // Where the first decoder starts is the caller's choice: its keyframe may have been in a gap.
+  // Where the first decoder starts is the caller's choice.
   if (started_decoders_.empty()) started_decoders_ = batch.decoders;
   intersect_decoders(batch.decoders, started_decoders_);
   batch.release_time = read_monotonic_clock();

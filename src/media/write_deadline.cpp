@@ -88,6 +88,8 @@ WriteDeadline::~WriteDeadline() {
   if (deadline_ != kNever) get_thread_timer().disarm();
 }
 
+void WriteDeadline::prepare_thread() { get_thread_timer(); }
+
 bool WriteDeadline::has_expired() const { return read_monotonic_clock() >= deadline_; }
 
 }  // namespace feedrelay

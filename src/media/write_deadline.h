@@ -15,6 +15,9 @@ class WriteDeadline {
   WriteDeadline& operator=(const WriteDeadline&) = delete;
   ~WriteDeadline();
 
+  // Opens the calling thread's descriptors, which its first instance would otherwise do at a slot. If the process's
+  // descriptor table has to grow, that waits for an RCU grace period: tens of milliseconds.
+  static void prepare_thread();
   // Check it before writing: a suspension within the constructor delays the timer.
   bool has_expired() const;
 

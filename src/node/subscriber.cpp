@@ -47,11 +47,11 @@ class Subscriber::State final : public SubscriberHost {
         suspension_(reporter_),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
         scheduler_(feed_, {.has_common_last_mile = true}),
-        endpoint_(environment),
+        endpoint_(std::in_place, environment),
         selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
-    endpoint_.receive(now, route, datagrams);
+    endpoint_->receive(now, route, datagrams);
     endpoint_deadline_ = now;
   }
 
@@ -65,10 +65,10 @@ class Subscriber::State final : public SubscriberHost {
     }
     reporter_.note_lateness(now, now - planned_review_time_);
     const Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
-    if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_.poll(now);
+    if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_->poll(now);
     if (now >= review_time_) {
       review(now);
-      endpoint_deadline_ = endpoint_.poll(now);
+      endpoint_deadline_ = endpoint_->poll(now);
     }
     return std::min({release_deadline, review_time_, endpoint_deadline_});
   }
@@ -76,6 +76,29 @@ class Subscriber::State final : public SubscriberHost {
   const Feed& get_feed() const { return feed_; }
 
   ReportResender& get_resender() { return resender_; }
+
+  void replace_gateways(Instant now, std::vector<NodeContact> gateways) {
+    if (is_closed_ || is_refused_) return;
+    selector_->replace_gateways(now, std::move(gateways));
+    review_time_ = now;
+  }
+
+  // The old connections are not closed, because an edge would end the subscription.
+  void replace_credentials(Instant now, Credentials credentials) {
+    FEEDRELAY_CHECK(credentials.get_identity().name == environment_.credentials.get_identity().name);
+    if (is_closed_ || is_refused_) return;
+    std::vector<PeerId> lost_peers;
+    for (const auto& peer : peers_) {
+      if (peer->connection == nullptr) continue;
+      lost_peers.push_back(peer->id);
+      detach(*peer);
+    }
+    environment_.credentials = std::move(credentials);
+    environment_.seed = random_.draw_bits();
+    endpoint_.emplace(environment_);
+    for (const PeerId id : lost_peers) selector_->remove_peer(now, id, CloseReason::kClosedByPeer);
+    review_time_ = expiry_check_time_ = now;
+  }
 
   void close() {
     if (!std::exchange(is_closed_, true) && !is_refused_ && !has_reachable_edge_) {
@@ -88,7 +111,7 @@ class Subscriber::State final : public SubscriberHost {
 
   NodeStatus get_status(Instant now) const {
     NodeStatus status{.feeds = {describe_feed(now, feed_, &scheduler_)},
-                      .endpoint = endpoint_.get_counters(),
+                      .endpoint = endpoint_->get_counters(),
                       .invalid_messages = invalid_message_count_};
     for (const auto& peer : peers_) {
       if (peer->link && peer->connection != nullptr) status.links.push_back(peer->link->get_status(now));
@@ -202,7 +225,7 @@ class Subscriber::State final : public SubscriberHost {
       peer.link.emplace(node.name, options.routes.size(), feed_.get_parameters().delay, kStandbyProbeInterval);
       peer.link->adopt_feed_parameters();
     }
-    peer.connection = &endpoint_.dial(now, options, peer);
+    peer.connection = &endpoint_->dial(now, options, peer);
     return peer.id;
   }
 
@@ -289,7 +312,7 @@ class Subscriber::State final : public SubscriberHost {
     for (const auto& peer : peers_) {
       for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
     }
-    for (int copy = 0; copy < kFinalReportCount; ++copy) endpoint_.send_last_message(*report);
+    for (int copy = 0; copy < kFinalReportCount; ++copy) endpoint_->send_last_message(*report);
   }
 
   void review(Instant now) {
@@ -433,7 +456,7 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   SubscriberListener& listener_;
-  const Environment environment_;
+  Environment environment_;
   Random random_;
   Feed feed_;
   DeliveryReporter reporter_;
@@ -441,7 +464,7 @@ class Subscriber::State final : public SubscriberHost {
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
   RangeScheduler scheduler_;
-  Endpoint endpoint_;
+  std::optional<Endpoint> endpoint_;  // Never empty.
   std::vector<std::unique_ptr<Peer>> peers_;
   uint64_t last_peer_id_ = 0;
   std::vector<RangeScheduler::Candidate> candidates_;
@@ -465,6 +488,12 @@ Subscriber::Subscriber(const Environment& environment, SubscriberOptions options
 Subscriber::~Subscriber() = default;
 
 void Subscriber::close() { state_->close(); }
+void Subscriber::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
+  state_->replace_gateways(now, std::move(gateways));
+}
+void Subscriber::replace_credentials(Instant now, Credentials credentials) {
+  state_->replace_credentials(now, std::move(credentials));
+}
 const std::vector<UnsentReport>& Subscriber::get_unsent_reports() const { return state_->get_resender().get_reports(); }
 void Subscriber::add_unsent_report(UnsentReport report) { state_->get_resender().add_report(std::move(report)); }
 void Subscriber::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {

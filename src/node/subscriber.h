@@ -37,6 +37,11 @@ class Subscriber final : public Node {
 
   // Sends a report of an earlier subscriber with this certificate.
   void add_unsent_report(UnsentReport report);
+  // Later requests for an edge go to `gateways`.
+  void replace_gateways(Instant now, std::vector<NodeContact> gateways);
+  // Connects again with `credentials`, which must name the same holder. This is a failover: the subscription keeps its
+  // admission, its releases and its delivery records.
+  void replace_credentials(Instant now, Credentials credentials);
   // Tells the edges that the subscription has ended.
   void close();
   // After close: the earlier reports that are still unacknowledged, and this subscription's if no edge was reachable.

@@ -33,6 +33,12 @@ struct sigaction install_handler(int signal_number) {
 
 }  // namespace
 
+std::vector<int> list_stop_signals(const std::vector<int>& other_signals) {
+  std::vector<int> numbers{SIGINT, SIGTERM, SIGQUIT, SIGALRM};
+  numbers.insert(numbers.end(), other_signals.begin(), other_signals.end());
+  return numbers;
+}
+
 SignalWatcher::SignalWatcher(EventLoop& loop, const std::vector<int>& signal_numbers, Callback on_signal)
     : watcher_(loop, open_signal_pipe(), [on_signal = std::move(on_signal)](Instant now) {
         int signal_number = 0;

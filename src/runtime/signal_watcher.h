@@ -10,6 +10,9 @@
 
 namespace feedrelay {
 
+// The signals that request an orderly stop, followed by `other_signals`.
+std::vector<int> list_stop_signals(const std::vector<int>& other_signals = {});
+
 // Works whichever threads exist already. At most one instance may exist at a time.
 class SignalWatcher {
  public:

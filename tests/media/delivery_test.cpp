@@ -198,5 +198,47 @@ TEST_F(DeliveryTest, WritesARecordEachMinuteWithoutAReceiver) {
   EXPECT_THAT(finish_delivery(), ElementsAre("output_disconnected", "delivery_record", "delivery_record"));
 }
 
+TEST_F(DeliveryTest, StartsAtTheNextKeyframeIfTheFirstOneIsLate) {
+  queue_packet(0ms, 0, true);
+  for (uint8_t sequence = 1; sequence < 6; ++sequence) release_packet(sequence * 20ms, sequence, sequence == 4);
+  EXPECT_THAT(finish_delivery(), ElementsAre("gap 0-3", "started", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(4, 5));
+  EXPECT_EQ(delivery_.get_counters().late_packets, 4);
+}
+
+TEST_F(DeliveryTest, StartsAtAKeyframeIfTheOutputIsBlockedAtFirst) {
+  output_.free_count = 0;
+  for (uint8_t sequence = 0; sequence < 8; ++sequence) {
+    if (sequence == 4) output_.free_count = SIZE_MAX;
+    release_packet(sequence * 100ms, sequence, sequence % 3 == 0);
+  }
+  EXPECT_THAT(finish_delivery(), ElementsAre("gap 0-2", "gap 3-5", "started", "delivery_record"));
+  EXPECT_THAT(output_.sequences, ElementsAre(6, 7));
+  EXPECT_EQ(last_event_["blocked_packets"], 6);
+}
+
+TEST_F(DeliveryTest, RestartsAtTheNextKeyframeIfTheOneAfterAReconnectionOrSuspensionIsLate) {
+  release_packet(0ms, 0, true);
+  output_.has_receiver = false;
+  release_packet(1ms, 1);
+  output_.has_receiver = true;
+  queue_packet(2ms, 2, true);
+  release_packet(30ms, 3);
+  release_packet(40ms, 4, true);
+  delivery_.report_suspension(Instant(41ms), "region_full");
+  delivery_.report_resumption();
+  queue_packet(50ms, 5, true);
+  release_packet(80ms, 6);
+  release_packet(90ms, 7, true);
+  EXPECT_THAT(output_.sequences, ElementsAre(0, 4, 7));
+}
+
+TEST_F(DeliveryTest, ContinuesAtOnceIfALaterKeyframeIsLate) {
+  release_packet(0ms, 0, true);
+  queue_packet(1ms, 1, true);
+  release_packet(30ms, 2);
+  EXPECT_THAT(output_.sequences, ElementsAre(0, 2));
+}
+
 }  // namespace
 }  // namespace feedrelay
