@@ -19,9 +19,11 @@ constexpr Duration kAirTimeWriteDelay = 2s;
 constexpr Duration kMaxAirTimePause = 500ms;
 
 // The marks that decide the order of a replay, whether it needs proof of the epoch's end, and what a retention keeps.
+// `other` is an earlier state of `marks`.
 bool is_same_succession(const std::optional<EpochMarks>& marks, const std::optional<EpochMarks>& other) {
   return marks.has_value() == other.has_value() &&
-         (!marks || (marks->predecessor == other->predecessor && marks->latest_end_time == other->latest_end_time));
+         (!marks || (marks->predecessor == other->predecessor && marks->latest_end_time == other->latest_end_time &&
+                     other->has_lineage_of(*marks)));
 }
 
 bool is_same_extent(const EpochMarks& marks, const EpochMarks& other) {
@@ -213,7 +215,7 @@ const std::map<Sequence, EpochId>& ArchiveStore::get_seamless_successors(const S
   return found == seamless_successors_.end() ? no_successors : found->second;
 }
 
-// A replay needs an epoch's succession and cut, and its air time wherever another epoch was on air too.
+// A replay needs an epoch's link, succession and cut, and its air time wherever another epoch was on air too.
 Sequence ArchiveStore::find_confirmable_end(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
   if (!is_same_succession(state.knowledge.marks, state.synced_marks)) return 0;
@@ -243,7 +245,8 @@ RangeSet ArchiveStore::confirm_packets(const StreamKey& stream, SequenceRange pa
 bool ArchiveStore::confirm_end(const StreamKey& stream, const EpochMarks& marks) const {
   const std::optional<EpochMarks>& synced = get_state(stream).synced_marks;
   return marks.is_settled() &&
-         (!admits_stream(stream) || (synced && synced->is_settled() && synced->published_end >= marks.published_end));
+         (!admits_stream(stream) || (synced && synced->is_settled() && synced->published_end >= marks.published_end &&
+                                     synced->has_lineage_of(marks)));
 }
 
 void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge) {

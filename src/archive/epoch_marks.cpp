@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/range_set.h"
-
 namespace feedrelay {
 namespace {
 
@@ -32,6 +30,11 @@ bool EpochMarks::may_be_later_than(std::optional<WallTime> from, WallTime to) co
          (!from || first_timestamp.value_or(last_timestamp) < *latest_end_time - kMaxUnconfirmedAge);
 }
 
+bool EpochMarks::has_lineage_of(const EpochMarks& other) const {
+  return (link || !other.link) && role >= other.role && (is_same_stream || !other.is_same_stream) &&
+         other.encoder_switch_sequences.get_difference(encoder_switch_sequences).is_empty();
+}
+
 void EpochMarks::merge(const EpochMarks& other) {
   is_offered |= other.is_offered;
   has_ended |= other.has_ended;
@@ -47,6 +50,13 @@ void EpochMarks::merge(const EpochMarks& other) {
   for (const ClockLead& lead : other.offered_leads) merge_lead(lead, offered_leads);
   for (const ClockLead& lead : other.live_leads) merge_lead(lead, live_leads);
   for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
+  // The live path can carry a link before the spool has filled in its ID.
+  if (!link || (link->spool_id == 0 && other.link)) link = other.link;
+  role = link ? EpochRole::kActive : std::min(std::max(role, other.role), EpochRole::kActive);
+  is_same_stream |= other.is_same_stream;
+  encoder_switch_sequences.add(other.encoder_switch_sequences);
+  if (const auto& ranges = encoder_switch_sequences.get_ranges(); ranges.size() > kMaxSwitchRangeCount)
+    encoder_switch_sequences.add(SequenceRange{ranges.front().begin, ranges[ranges.size() - kMaxSwitchRangeCount].end});
 }
 
 void EpochMarks::add_clock_lead(const ClockLead& lead) { merge_lead(lead, clock_leads); }

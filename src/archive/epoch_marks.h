@@ -4,7 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/epoch_link.h"
 #include "base/ids.h"
+#include "base/range_set.h"
 #include "base/units.h"
 
 namespace feedrelay {
@@ -28,6 +30,8 @@ ClockLead measure_clock_lead(uint64_t node_id, WallTime epoch_time, WallTime nod
 // Only grows, so that copies can be merged in any order.
 struct EpochMarks {
   static constexpr size_t kMaxClockLeadCount = 8;
+  // Beyond it, the oldest ranges of `encoder_switch_sequences` are coalesced.
+  static constexpr size_t kMaxSwitchRangeCount = 64;
 
   bool is_offered = false;  // Otherwise only the live path has described the epoch.
   bool has_ended = false;   // No packet follows those below `published_end`, or those that an archive has.
@@ -46,6 +50,11 @@ struct EpochMarks {
   bool is_clock_lost = false;  // Its host has rebooted, so no later offer has a clock time.
   // A live packet's timestamp minus the clock of each archive on receipt, by node ID. Archives set them.
   std::vector<ClockLead> live_leads;
+  // The lineage, as in EpochRecord. Releases before manifest version 7 have recorded none.
+  std::optional<EpochLink> link;
+  EpochRole role = EpochRole::kUnknown;
+  RangeSet encoder_switch_sequences;
+  bool is_same_stream = false;
 
   // True if the archives have all that they will ever get of the epoch.
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
@@ -53,6 +62,8 @@ struct EpochMarks {
   bool may_be_later_than(std::optional<WallTime> from, WallTime to) const;
   // Empty if no archive has compared its clock with the epoch's.
   const std::vector<ClockLead>& get_archive_leads() const { return offered_leads.empty() ? live_leads : offered_leads; }
+  // True if a merge of `other` would not change the lineage.
+  bool has_lineage_of(const EpochMarks& other) const;
   void merge(const EpochMarks& other);
   void add_clock_lead(const ClockLead& lead);
   // The least difference, this epoch's clock minus that of `other`, that all common nodes agree on.
@@ -61,6 +72,16 @@ struct EpochMarks {
   bool operator==(const EpochMarks&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
+    visit_version6_fields(visit);
+    visit_lineage_fields(visit);
+  }
+  template <class Visitor>
+  void visit_lineage_fields(Visitor& visit) {
+    visit(link, role, encoder_switch_sequences, is_same_stream);
+  }
+  // Those that version 6 of the manifest has.
+  template <class Visitor>
+  void visit_version6_fields(Visitor& visit) {
     visit_version5_fields(visit);
     visit(live_leads);
   }

@@ -28,7 +28,7 @@ void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const Pac
     if (next == pieces.end()) run->reserve_bytes(std::min(expected_bytes, kMaxReservedBytes));
   }
   buffered_bytes_ -= run->get_byte_size();
-  run->append({header.sequence, header.timestamp, header.is_keyframe, payload});
+  run->append(PacketRecord::from_header(header, payload));
   buffered_bytes_ += run->get_byte_size();
 }
 

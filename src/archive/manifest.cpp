@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kFileName = "manifest";
 constexpr const char* kTemporaryFileName = "manifest.new";
-constexpr uint32_t kFormatVersion = 6;
+constexpr uint32_t kFormatVersion = 7;
 constexpr int kReadAttempts = 4;
 
 // As format versions 2 and 3 have it.
@@ -43,6 +43,14 @@ struct Version5Marks : StreamMarks {
   }
 };
 
+struct Version6Marks : StreamMarks {
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream);
+    marks.visit_version6_fields(visit);
+  }
+};
+
 struct VersionedManifest {
   uint32_t version = 0;
   Manifest manifest;
@@ -65,6 +73,13 @@ struct VersionedManifest {
       manifest.orders.insert(manifest.orders.end(), orders.begin(), orders.end());
       std::vector<Version5Marks> marks;
       visit(manifest.air_times, marks, manifest.claimed_deletions, manifest.derived_deletions);
+      manifest.marks.assign(marks.begin(), marks.end());
+      return;
+    }
+    if (version == 6) {
+      std::vector<Version6Marks> marks;
+      visit(manifest.unsigned_deletions, manifest.orders, manifest.air_times, marks, manifest.claimed_deletions,
+            manifest.derived_deletions, manifest.clock_corrections);
       manifest.marks.assign(marks.begin(), marks.end());
       return;
     }

@@ -83,7 +83,9 @@ class Saver::State {
     }
     const Duration lag = spool.get_save_lag(now);
     if (deadline > now && deadline < kNever && lag > 0s && lag < kMaxSlackLag) deadline += kTimerSlack;
-    return std::min({deadline, spool.poll(now), endpoint.poll(now)});
+    deadline = std::min(deadline, spool.poll(now));
+    if (options_.publication != nullptr) options_.publication->spool_history = spool.get_history();
+    return std::min(deadline, endpoint.poll(now));
   }
 
   void close() {
@@ -164,7 +166,9 @@ class Saver::State {
         // A copy on an archive that is about to be removed counts only if too few others remain.
         const bool is_ignored = report->role == CopyRole::kDraining && count_remaining_archives(now) >= kRequiredCopies;
         for (ReportedEpoch& epoch : report->epochs) {
-          if (is_ignored) epoch = {.epoch = epoch.epoch, .deleted = epoch.deleted};
+          // A replay needs the lineage to find the packets, and the archive has synced only that of its last offer.
+          const bool lacks_lineage = report->offer_time < spool.get_lineage_change_time(epoch.epoch);
+          if (is_ignored || lacks_lineage) epoch = {.epoch = epoch.epoch, .deleted = epoch.deleted};
           release_deleted_packets(now, archive_index, epoch);
           if (epoch.has_end) ended_epochs.push_back(epoch.epoch);
           // A third copy of saved packets needs no confirmation.

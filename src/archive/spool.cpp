@@ -54,6 +54,7 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
       disk_(std::move(disk)),
       record_file_(disk_),
       marks_(disk_, publication_),
+      links_(disk_, publication_, seed),
       log_(disk_, {std::min(kSegmentBytes, max_bytes / 4), kCommitInterval, Durability::kBuffered, max_bytes}, seed),
       tentative_(feed_, log_, not_before) {}
 
@@ -76,7 +77,7 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
     arrivals_.push_back({now, header.epoch, {header.sequence, next_sequence_}});
   arrivals_.back().range.end = next_sequence_;
   if (batch_.get_range().is_empty()) batch_.reserve_bytes(previous_batch_bytes_ + kMaxPayloadBytes);
-  batch_.append({header.sequence, header.timestamp, header.is_keyframe, payload});
+  batch_.append(PacketRecord::from_header(header, payload));
 }
 
 void Spool::append_batch(Instant now) {
@@ -97,7 +98,7 @@ void Spool::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyfr
     added_epochs_.insert(header.epoch);
   }
   ahead_timestamp_ = header.timestamp;
-  const PacketRecord record{header.sequence, header.timestamp, header.is_keyframe, payload};
+  const PacketRecord record = PacketRecord::from_header(header, payload);
   if (is_keyframe_final) {
     if (ahead_batch_.get_range().end != header.sequence) append_ahead_batch();
     return ahead_batch_.append(record);
@@ -163,7 +164,7 @@ void Spool::release_end(EpochId epoch) {
 
 void Spool::run_completions(Instant now, WallTime wall_time) {
   disk_.run_completions(now);
-  has_adopted_ = log_.is_open() && record_file_.is_loaded();
+  has_adopted_ = log_.is_open() && record_file_.is_loaded() && links_.is_loaded();
   if (has_adopted_) adopt_recovered_epochs(now, wall_time);
   if (publication_ != nullptr) {
     const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
@@ -171,6 +172,7 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
     if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
   }
   if (has_adopted_) adopt_tentative_epochs(now, wall_time);
+  links_.copy_records(now, marks_);
   // A packet can be released while its write is still under way.
   for (const StreamKey& stream : log_.take_changed_streams()) {
     const bool is_written = added_epochs_.contains(stream.epoch) || restored_epochs_.contains(stream.epoch);
@@ -383,6 +385,9 @@ Instant Spool::poll(Instant now) {
   write_records(is_syncing);
   if (std::exchange(recorded_unspooled_count_, get_unspooled_count()) != get_unspooled_count()) marks_.record_bounds();
   marks_.poll(now);
+  links_.poll(now);
+  if (has_adopted_ && marks_.is_loaded())
+    links_.write_changes(now, marks_, std::bind_front(&Spool::get_timestamp_correction, this), unsaved_.empty());
   if (now >= rotation_time_ + kRotationInterval) rotate_offered_epochs(now);
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant record_deadline = record_file_.poll(now);
@@ -429,6 +434,10 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
       unsaved != unsaved_.end() && !is_clock_stored(epoch) && disk_.get_max_job_age(now) < kStallTimeout;
   if (get_record(epoch).provisional_clock || awaits_record) return offered;
   offered.marks = marks_.describe_epoch(epoch, get_timestamp_correction(epoch));
+  if (offered.marks) {
+    offered.marks->merge(links_.describe_epoch(epoch));
+    if (is_tentative(epoch)) offered.marks->merge({.role = EpochRole::kPending});
+  }
   offered.clock_time = marks_.read_epoch_clock(now, epoch, get_timestamp_correction(epoch));
   if (offered.marks && log_.has_incomplete_segments() && !added_epochs_.contains(epoch)) {
     offered.marks->has_ended = false;  // The unread segments may hold more of it.
@@ -560,7 +569,7 @@ bool Spool::is_drained() const {
   return unsaved_.empty() && marks_.is_drained() &&
          (log_.get_open_error() ||
           (has_adopted_ && tentative_.list_epochs().empty() && log_.is_idle() && !log_.has_incomplete_segments() &&
-           record_file_.is_idle() && record_file_.get_records().empty()));
+           links_.is_stored() && record_file_.is_idle() && record_file_.get_records().empty()));
 }
 
 std::string Spool::describe_failure(Instant now) const {

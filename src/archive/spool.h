@@ -8,6 +8,7 @@
 
 #include "archive/archive_messages.h"
 #include "archive/epoch_record_file.h"
+#include "archive/spool_links.h"
 #include "archive/spool_marks.h"
 #include "archive/tentative_epochs.h"
 #include "storage/monitored_disk.h"
@@ -43,6 +44,9 @@ class Spool {
 
   // The current epoch, and as many of the earlier ones as an offer may hold.
   std::vector<OfferedEpoch> describe_epochs(Instant now) const;
+  // An offer from before this time lacks a part of the lineage of `epoch`.
+  Instant get_lineage_change_time(EpochId epoch) const { return links_.get_change_time(epoch); }
+  const std::optional<SpoolHistory>& get_history() const { return links_.get_initial_history(); }
   // To be added to the timestamps that the log returns.
   Duration get_timestamp_correction(EpochId epoch) const { return get_record(epoch).timestamp_correction; }
   // The age of the oldest unsaved packet, whether or not it is on disk.
@@ -115,6 +119,7 @@ class Spool {
   MonitoredDisk disk_;
   EpochRecordFile record_file_;
   SpoolMarks marks_;
+  SpoolLinks links_;
   SegmentLog log_;
   TentativeEpochs tentative_;
   bool has_adopted_ = false;

@@ -40,8 +40,14 @@ class SpoolMarks {
   std::optional<EpochMarks> describe_epoch(EpochId epoch, Duration timestamp_correction) const;
   // As in OfferedEpoch.
   std::optional<WallTime> read_epoch_clock(Instant now, EpochId epoch, Duration timestamp_correction) const;
+  // Calls `visit(epoch, marks)` for each epoch, the oldest first. The timestamps are not corrected.
+  template <class Visitor>
+  void visit_epochs(const Visitor& visit) const {
+    for (const Entry& entry : entries_) visit(entry.epoch, entry.marks);
+  }
   // The oldest first.
   std::vector<EpochId> list_ended_epochs() const;
+  bool is_loaded() const { return is_loaded_; }
   // True once the file has been loaded, and every change since has been written.
   bool is_stored() const { return is_loaded_ && !is_writing_ && stored_ == list_stored_epochs(); }
   // True if no ended epoch is left, in memory or in the file.

@@ -11,7 +11,7 @@ constexpr Duration kDiscardDelay = 20ms;
 }  // namespace
 
 void TentativeEpochs::add_packet(const PacketHeader& header, Bytes payload) {
-  epochs_[header.epoch].batch.append({header.sequence, header.timestamp, header.is_keyframe, payload});
+  epochs_[header.epoch].batch.append(PacketRecord::from_header(header, payload));
 }
 
 std::vector<EpochId> TentativeEpochs::list_epochs() const {

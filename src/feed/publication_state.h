@@ -33,6 +33,7 @@ struct EpochRecord {
   std::optional<EpochLink> link;
   EpochRole role = EpochRole::kUnknown;
   RangeSet encoder_switch_sequences;  // Each may be the first packet from another encoder. Only grows.
+  bool is_same_stream = false;        // A standby has found the active publisher's checkpoints in this input.
 
   bool operator==(const EpochRecord&) const = default;
   template <class Visitor>

@@ -172,9 +172,11 @@ TEST(Saving, LimitsTheCombinedBacklogRateOfAllPublishersButNotARebuild) {
   }
   const auto count_fetched_packets = [&] { return cluster.get_status(0).fetched_packets; };
   ASSERT_TRUE(cluster.run_until([&] { return count_fetched_packets() > 50'000; }, 10s));
-  const uint64_t start_count = count_fetched_packets();
+  // What the other archive has fetched first may come from there, which is not limited.
+  const auto count_spooled_packets = [&] { return count_fetched_packets() - cluster.get_status(1).served_packets; };
+  const uint64_t start_count = count_spooled_packets();
   cluster.run_for(3s);
-  EXPECT_NEAR(static_cast<double>(count_fetched_packets() - start_count) / 3, kMaxPacketsPerSecond,
+  EXPECT_NEAR(static_cast<double>(count_spooled_packets() - start_count) / 3, kMaxPacketsPerSecond,
               0.05 * kMaxPacketsPerSecond);
   ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(savers, &Saver::is_drained); }, 5s));
 

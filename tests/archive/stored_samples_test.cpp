@@ -109,9 +109,9 @@ TEST(Manifest, SurvivesDamageToOneCopyAndRefusesALaterVersion) {
     EXPECT_EQ(load_manifest(file_system)->manifest.value().unsigned_deletions.at(0).ranges, (RangeSet{{4, 42}}));
   }
   Buffer later;
-  append_frame(later, uint32_t{7}, {});
+  append_frame(later, uint32_t{8}, {});
   ASSERT_TRUE(file_system.remove("manifest") && file_system.write("manifest", 0, later, Durability::kSynced));
-  EXPECT_NE(load_manifest(file_system).error().message.find("format version 7"), std::string::npos);
+  EXPECT_NE(load_manifest(file_system).error().message.find("format version 8"), std::string::npos);
 }
 
 TEST(Manifest, ReadsTheOrdersAndMarksOfVersion5) {

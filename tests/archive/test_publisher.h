@@ -34,6 +34,9 @@ class TestPublisher {
   WallTime get_time() const {
     return kTestStartWallTime + cluster_.network.get_time().time_since_epoch() + clock_error;
   }
+  // The record of `epoch`, for its link, role and encoder switches.
+  EpochRecord& get_record() { return publication_->epochs[epoch]; }
+  const std::optional<SpoolHistory>& get_spool_history() const { return publication_->spool_history; }
   bool is_running() const { return saver_ != nullptr; }
   bool is_drained() const { return saver_->is_drained(); }
 

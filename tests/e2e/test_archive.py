@@ -143,7 +143,7 @@ def test_a_killed_publishers_spool_is_saved_by_its_successor(network, recording)
     assert recording.replay_bytes() == b"".join(recording.payloads)
     recording.run_replay("--output", recording.output_path, "--first-sequence", 0, expected_status=2)
     assert network.stop_process("publisher") == 0
-    assert [path for path in (recording.directory / "spool").rglob("*") if path.is_file()] == []
+    assert [path.name for path in (recording.directory / "spool").rglob("*") if path.is_file()] == ["links.v1"]
 
 
 def test_a_running_publisher_saves_the_spool_of_the_one_that_it_replaced(network, recording):
