@@ -34,6 +34,12 @@ constexpr int kFinalReportCount = 3;
 // A subscription ends this long before its grant, so that its final report arrives before the edges close.
 constexpr Duration kExpiryLead = 250ms;
 
+constexpr Denial to_denial(Shortage shortage) {
+  return shortage == Shortage::kNone     ? Denial::kNone
+         : shortage == Shortage::kUplink ? Denial::kUplinkSaturated
+                                         : Denial::kCpuSaturated;
+}
+
 }  // namespace
 
 class Subscriber::State final : public SubscriberHost {
@@ -395,11 +401,23 @@ class Subscriber::State final : public SubscriberHost {
 
   Duration get_join_margin() const { return std::min(kJoinMargin, get_delay() + kRouteSetupTime); }
 
+  // Why a gateway or an ingest sheds the feed. An edge that has yet to answer does not contradict the previous one.
+  Shortage get_upstream_shortage(Instant now) {
+    const FeedSource* source = scheduler_.get_current_source();
+    const SourceState state = source != nullptr ? source->get_state(now, feed_) : SourceState{.is_down = true};
+    if (state.is_down || state.offer != nullptr) shortage_ = state.is_down ? Shortage::kNone : state.offer->shortage;
+    return shortage_;
+  }
+
   // Returns the next deadline.
   Instant update_suspension(Instant now) {
-    const std::string_view reason = selector_->get_suspension_reason();
+    const Shortage shortage = get_upstream_shortage(now);
+    std::string_view reason = selector_->get_suspension_reason();
+    if (!reason.empty() || shortage != Shortage::kNone) is_feed_shed_ = reason.empty();
+    if (reason.empty()) reason = get_reason_name(to_denial(shortage));
     if (reason.empty()) {
-      suspension_.end(now + get_join_margin(),
+      // A feed that was shed is pulled throughout, and its packets have arrived when its reason ends.
+      suspension_.end(is_feed_shed_ ? now : now + get_join_margin(),
                       feed_.get_first_missing_slot(now) - now > feed_.get_arrival_margin() * 2 / 3);
       return kNever;
     }
@@ -408,11 +426,19 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   // An overloaded edge asks as many subscribers to move as it must, and their next edge accepts only those that fit. A
-  // failover would bypass both decisions and spread the overload, so it is the last resort.
+  // failover would bypass both decisions and spread the overload, so it is the last resort. Without a sibling that has
+  // room, the edge may spend the margin down to its floor.
   bool awaits_load_shedding(Instant now) const {
-    const FeedSource* source = scheduler_.get_current_source();
-    return !candidates_.empty() && candidates_.front().source == source &&
-           source->get_state(now, feed_).condition == LinkCondition::kOverloaded && get_margin(now) > get_delay() / 2;
+    const auto has_condition = [&](const RangeScheduler::Candidate& candidate, LinkCondition condition) {
+      const SourceState state = candidate.source->get_state(now, feed_);
+      return !state.is_down && state.condition == condition;
+    };
+    if (candidates_.empty() || candidates_.front().source != scheduler_.get_current_source() ||
+        !has_condition(candidates_.front(), LinkCondition::kOverloaded))
+      return false;
+    const bool has_alternative =
+        std::ranges::any_of(candidates_, [&](const auto& other) { return has_condition(other, LinkCondition::kGood); });
+    return get_margin(now) > (has_alternative ? get_delay() / 2 : get_slack_floor(get_delay(), 0s) / 2);
   }
 
   // Once another edge has accepted the subscription, an overloaded one owes it nothing, however the two links compare.
@@ -436,7 +462,7 @@ class Subscriber::State final : public SubscriberHost {
 
     if (!acceptance_time_) acceptance_time_ = now;
     feed_.demand.first_slot = std::max(*acceptance_time_ + get_join_margin(), suspension_.get_first_slot());
-    if (suspension_.is_active()) {
+    if (suspension_.is_active() && !is_feed_shed_) {
       scheduler_.stop(now);
     } else {
       scheduler_.update(now, candidates_, is_late || awaits_load_shedding(now));
@@ -478,6 +504,8 @@ class Subscriber::State final : public SubscriberHost {
   Instant planned_review_time_ = kNever;
   uint64_t invalid_message_count_ = 0;
   bool has_reachable_edge_ = true;  // At delivery_time_.
+  Shortage shortage_ = Shortage::kNone;
+  bool is_feed_shed_ = false;  // The last reason for a suspension was shortage_, and not the edge's own.
   bool is_closed_ = false;
   bool is_refused_ = false;  // The final report is sent, so nothing more may be released.
   std::unique_ptr<EdgeSelector> selector_;
