@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admission/admission_messages.h"
 #include "admission/admission_service.h"
 #include "base/prefetch.h"
 #include "base/random.h"
