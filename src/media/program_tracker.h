@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "media/picture_classifier.h"
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 namespace feedrelay {
 

@@ -3,7 +3,7 @@
 
 #include <bitstream/mpeg/psi/psi.h>
 
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 namespace feedrelay {
 

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "base/units.h"
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 namespace feedrelay {
 

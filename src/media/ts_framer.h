@@ -5,13 +5,9 @@
 #include <array>
 #include <vector>
 
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 namespace feedrelay {
-
-// M2TS has a timestamp before each packet. DVB and ATSC have 16 and 20 parity bytes after it.
-inline constexpr size_t kM2tsPacketBytes = 192;
-inline constexpr std::array<size_t, 4> kTsPacketSizes{kTsPacketBytes, kM2tsPacketBytes, 204, 208};
 
 struct FramedPacket {
   TsPacket packet;

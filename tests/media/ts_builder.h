@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 namespace feedrelay {
 

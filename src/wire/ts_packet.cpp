@@ -1,4 +1,4 @@
-#include "media/ts_packet.h"
+#include "wire/ts_packet.h"
 
 #include <bitstream/mpeg/ts.h>
 
