@@ -14,6 +14,7 @@
 #include "monitoring/report_text.h"
 #include "records/record_coverage.h"
 #include "records/record_files.h"
+#include "records/record_keeper.h"
 #include "runtime/clock.h"
 
 namespace feedrelay {
@@ -46,8 +47,13 @@ Result<RecordQuery> parse_query(const ReportArguments& arguments, WallTime now) 
   if (!parsed) return tl::unexpected(parsed.error());
   const RecordQuery query{from.value_or(WallTime{}), to.value_or(RecordQuery{}.to), arguments.client.value_or(""),
                           arguments.feed.value_or("")};
-  if (query.from < query.to) return query;
-  return make_error("--from {} is not before --to {}", format_utc_time(query.from), format_utc_time(query.to));
+  if (query.from >= query.to)
+    return make_error("--from {} is not before --to {}", format_utc_time(query.from), format_utc_time(query.to));
+  return RecordQuery{std::min(query.from, now), std::min(query.to, now), query.client, query.feed};
+}
+
+std::string format_unix_seconds(std::chrono::sys_time<std::chrono::milliseconds> time) {
+  return fmt::format("{}.{:03}", time.time_since_epoch() / 1s, time.time_since_epoch().count() % 1000);
 }
 
 // The status comes first: it fails quickly on a frozen node, and shows whether a loopback address is that node's.
@@ -58,57 +64,95 @@ Result<std::string> fetch_records(const NodeConfig& node, const RecordQuery& que
     if (!status.is_object() || status.value("name", json()) != node.name)
       return make_error("{} belongs to another process", url);
     return fetch_admin_page(url, "/records",
-                            {{"from", std::to_string(query.from.time_since_epoch() / 1s)},
-                             {"to", std::to_string(query.to.time_since_epoch() / 1s + 1)},
+                            {{"from", format_unix_seconds(floor<std::chrono::milliseconds>(query.from))},
+                             {"to", format_unix_seconds(ceil<std::chrono::milliseconds>(query.to))},
                              {"client", query.client},
                              {"feed", query.feed}},
                             kReadTimeout);
   });
 }
 
-struct RecordSources {
-  std::vector<const NodeConfig*> nodes;  // Those that answered completely.
-  WallTime covered_time;
+struct Answer {
+  const NodeConfig* node = nullptr;
+  RecordCoverage coverage;
+  std::map<std::string, WallTime> activity_ends;  // By region.
 };
 
-// Archives have the history, and each region's gateways the newest counts.
-RecordSources collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
+// Archives have the history, and each region's gateways the newest counts. Returns the answers that are intact.
+std::vector<Answer> collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
   std::vector<std::pair<const NodeConfig*, std::future<Result<std::string>>>> requests;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::kArchive || node.role == Role::kGateway)
       requests.emplace_back(&node, std::async(std::launch::async, fetch_records, node, query));
   }
-  std::vector<const NodeConfig*> sources;
-  std::vector<const NodeConfig*> copying_archives;
-  WallTime received_time;
-  WallTime covered_time;
+  std::vector<Answer> answers;
   for (auto& [node, request] : requests) {
     const Result<std::string> body = request.get();
     std::string_view frames;
     if (body) frames = *body;
-    const RecordCoverage coverage = take_coverage_trailer(frames);
-    if (body && decode_records({reinterpret_cast<const uint8_t*>(frames.data()), frames.size()}, query, ledger)) {
-      (coverage.pending_source.empty() ? sources : copying_archives).push_back(node);
-      if (node->role != Role::kArchive) continue;
-      received_time = std::max(received_time, coverage.received_time);
-      covered_time = std::max(covered_time, coverage.get_complete_time());
+    Answer answer{node, take_coverage_trailer(frames)};
+    const auto add_record = [&](const Record& record) {
+      ledger.merge(record);
+      if (record.event == EventKind::kRegionActive)
+        answer.activity_ends[record.subject] = std::max(answer.activity_ends[record.subject], record.get_end());
+    };
+    if (body && decode_records({reinterpret_cast<const uint8_t*>(frames.data()), frames.size()}, query, add_record)) {
+      answers.push_back(std::move(answer));
     } else {
       spdlog::warn("no complete records from {}: {}", node->name,
                    body ? "it cannot read a record file, which its log names, or the response is malformed"
                         : body.error().message);
     }
   }
-  const auto archive_count = std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role);
-  // All archives together have whatever they have yet to copy from each other.
-  if (std::ranges::count(sources, Role::kArchive, &NodeConfig::role) + std::ssize(copying_archives) == archive_count) {
-    covered_time = archive_count > 0 ? received_time : kOngoing;
-    sources.insert(sources.end(), copying_archives.begin(), copying_archives.end());
-  } else {
-    for (const NodeConfig* archive : copying_archives)
-      spdlog::warn("no complete records from {}: it has yet to copy some from another archive or from a gateway",
-                   archive->name);
+  return answers;
+}
+
+// By region: the time up to which one of the `answers` of `role` has its records.
+std::map<std::string, WallTime> find_covered_times(const NetworkConfig& config, const std::vector<Answer>& answers,
+                                                   Role role) {
+  std::map<std::string, WallTime> covered_times;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kGateway) covered_times[node.region] = {};
   }
-  return {sources, covered_time};
+  for (const Answer& answer : answers) {
+    if (answer.node->role != role) continue;
+    for (auto& [region, time] : covered_times) {
+      const auto activity = answer.activity_ends.find(region);
+      const WallTime received_time = std::max(answer.coverage.received_time,
+                                              activity != answer.activity_ends.end() ? activity->second : WallTime{});
+      time = std::max(time, std::min(received_time, answer.coverage.copied_time));
+    }
+  }
+  return covered_times;
+}
+
+// Returns the time up to which `answers` have the records of all regions, and logs why that is before the period's end.
+WallTime assess_answers(const NetworkConfig& config, const RecordQuery& query, std::vector<Answer>& answers) {
+  const auto archive_count = std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role);
+  const auto answer_count =
+      std::ranges::count(answers, Role::kArchive, [](const Answer& answer) { return answer.node->role; });
+  for (Answer& answer : answers) {
+    // All archives together have whatever they have yet to copy from each other.
+    if (answer_count == archive_count) answer.coverage = {answer.coverage.received_time};
+    if (!answer.coverage.pending_source.empty()) {
+      spdlog::warn("no complete records from {}: it has yet to copy some from {}", answer.node->name,
+                   quote_text(answer.coverage.pending_source));
+    }
+  }
+  const bool needs_archive = query.from > WallTime{} && query.from < read_wall_clock() - RecordKeeper::kMaxRecordAge;
+  if (answer_count == 0 && (archive_count > 0 || needs_archive)) {
+    spdlog::warn("no archive answers completely, so the report has only what gateways remember of the last 24 hours");
+    return {};
+  }
+  WallTime covered_time = kOngoing;
+  for (const auto& [region, time] :
+       find_covered_times(config, answers, archive_count > 0 ? Role::kArchive : Role::kGateway)) {
+    covered_time = std::min(covered_time, time);
+    if (time >= query.to) continue;
+    spdlog::warn("records of region {} may be missing{}", region,
+                 time > WallTime{} ? " after " + format_utc_time(time) : "");
+  }
+  return covered_time;
 }
 
 ExitStatus run_report(const ReportArguments& arguments) {
@@ -117,29 +161,26 @@ ExitStatus run_report(const ReportArguments& arguments) {
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Ledger ledger;
-  const auto [sources, covered_time] = collect_records(*config, *query, ledger);
-  if (sources.empty() && ledger.get_size() == 0) {
+  std::vector<Answer> answers = collect_records(*config, *query, ledger);
+  if (answers.empty() && ledger.get_size() == 0) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
-  const bool lacks_archive = std::ranges::count(sources, Role::kArchive, &NodeConfig::role) == 0 &&
-                             std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
+  const WallTime covered_time = assess_answers(*config, *query, answers);
   const std::vector<Record> records = ledger.select_records(*query);
   json report = create_delivery_report(*config, records, *query, read_wall_clock());
   add_complete_time(report, records, *query, covered_time);
   report["sources"] = json::array();
-  for (const NodeConfig* source : sources) report["sources"].push_back(source->name);
+  for (const Answer& answer : answers) {
+    if (answer.coverage.pending_source.empty()) report["sources"].push_back(answer.node->name);
+  }
   if (arguments.format == "json") {
     fmt::print("{}\n", report.dump(2, ' ', false, json::error_handler_t::replace));
   } else {
     fmt::print("{}", arguments.format == "csv" ? format_report_csv(report) : format_report_text(report));
   }
-  if (const std::string warning = describe_incomplete_period(report); !warning.empty() && arguments.format != "text")
-    spdlog::warn("{}", warning);
-  if (!lacks_archive) return ExitStatus::kSuccess;
-  return report_failure(
-      ExitStatus::kFailure,
-      {"no archive answers completely, so the report may have only what gateways remember of the last 24 hours"});
+  const std::string problem = describe_incomplete_period(report);
+  return problem.empty() ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, {problem});
 }
 
 CommandAction define_command(CLI::App& command) {
@@ -156,9 +197,7 @@ CommandAction define_command(CLI::App& command) {
       ->capture_default_str();
   command.footer(
       "Asks the admin addresses of all archives and gateways. They are on loopback by default, so run this on an\n"
-      "archive's host. The exit status is 1 if no archive answers completely. A warning says if the totals are known "
-      "to\n"
-      "be complete only until an earlier time than the end of the period.");
+      "archive's host. The exit status is 1 unless the totals are known to be complete for the whole period.");
   return [arguments] { return run_report(*arguments); };
 }
 

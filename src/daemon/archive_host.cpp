@@ -109,8 +109,6 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
                     },
                 .get_save_lags = [&] { return collect_save_lags(*sampler.get_latest()); },
                 .list_publishers = [&](Instant now) { return list_unaired_publishers(now, *sampler.get_latest()); },
-                .has_archive_peer =
-                    [&] { return std::ranges::any_of(sampler.get_latest()->peers, &ArchivePeerStatus::is_connected); },
                 .on_reload =
                     [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {
                       loop.post([&archive, config](Instant now) { archive.set_config(now, config); });

@@ -21,14 +21,15 @@ constexpr size_t kMaxReportRowCount = 200;
 constexpr size_t kRecordsPerPart = 4096;
 // Further ones are dropped while the disk is slow, and are requested again.
 constexpr size_t kMaxEnvelopeCount = 1024;
-// As for RecordKeeper::is_current.
-constexpr Duration kSynchronizationTimeout = 2 * kNodeTimeout;
 // The last activity of a reachable region is at most this old, also across a change of its leader.
-constexpr Duration kMaxActivityAge = kSynchronizationTimeout + 2 * kRegionCheckpointInterval;
+constexpr Duration kMaxActivityAge = 2 * kNodeTimeout + 2 * kRegionCheckpointInterval;
 // After a shorter time without a gateway, such as its restart, the records come from that gateway.
 constexpr Duration kMinCopiedOutage = 1min;
 // A query waits this long for an archive that is reading its newest files after its start.
 constexpr Duration kLoadTimeout = 5s;
+// After its start, an archive reaches a running gateway within this time.
+constexpr Duration kConnectionTime = 2s;
+constexpr Duration kPollInterval = 50ms;
 
 std::string describe_pending_copy(const std::string& source) {
   return "delivery records have yet to be copied from " + source;
@@ -47,7 +48,7 @@ RecordService::RecordService(const std::string& node_name, std::shared_ptr<const
       send_(send),
       config_(std::move(config)),
       keeper_(node_name, config_, Random::draw_system_seed(), read_monotonic_clock(), std::move(send)),
-      resume_time_(read_wall_clock()) {}
+      start_time_(read_wall_clock()) {}
 
 void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
                           const Credentials& credentials) {
@@ -106,35 +107,49 @@ void RecordService::review_synchronization(const ClockReading& time) {
   if (time.now - keeper_.get_synchronized_time() <= kHeartbeatInterval) synchronized_time_ = time.wall_time;
 }
 
-// The caller holds the mutex.
-bool RecordService::is_isolated() const {
-  return !is_serving_backup_ && read_wall_clock() - synchronized_time_ > kSynchronizationTimeout;
+// The caller holds the mutex. The ledger is up to a second ahead of the files.
+std::map<std::string, WallTime> RecordService::get_covered_times(WallTime now) {
+  CoverageTracker tracker = stored_coverage_;
+  tracker.add_records(keeper_.get_ledger().select_events(files_ ? now - kMaxActivityAge : WallTime{}), now);
+  return tracker.get_covered_times(*config_);
+}
+
+// The caller holds the mutex. True while a region that is in contact has yet to send records of the period.
+bool RecordService::awaits_records(const RecordQuery& query, WallTime now) {
+  if (files_ && keeper_.get_synchronized_time() == kLongAgo) return now - start_time_ < kConnectionTime;
+  std::set<std::string> active_regions;
+  for (const auto& [region, time] : get_covered_times(now)) {
+    if (now - std::max(time, start_time_) > kMaxActivityAge) continue;
+    if (time < query.to) return true;
+    active_regions.insert(region);
+  }
+  return std::ranges::any_of(keeper_.get_ledger().get_current_records(), [&](const auto& entry) {
+    const Record& record = *entry.second;
+    return record.get_end() < query.to && is_running(record, now) && active_regions.contains(record.region) &&
+           query.matches(record);
+  });
+}
+
+// A period that has just ended is complete only once its last records have come from all regions.
+void RecordService::wait_for_records(const RecordQuery& query) {
+  std::unique_lock lock(mutex_);
+  const bool has_archive = std::ranges::count(config_->nodes, Role::kArchive, &NodeConfig::role) > 0;
+  if (query.to > read_wall_clock() + kMaxActivityAge || (has_archive && !files_)) return;
+  if (awaits_records(query, read_wall_clock()))
+    keeper_.request_checkpoint(std::max(query.to, read_wall_clock() - kMaxActivityAge), read_wall_clock());
+  const Instant deadline = read_monotonic_clock() + CheckpointPublisher::kMaxRequestAge;
+  while (read_monotonic_clock() < deadline && awaits_records(query, read_wall_clock()))
+    coverage_wakeup_.wait_for(lock, kPollInterval);
 }
 
 // Call it before the records are read.
 RecordCoverage RecordService::find_coverage(const RecordQuery& query) {
-  if (!files_) return {};
   std::unique_lock lock(mutex_);
-  if (!coverage_wakeup_.wait_for(lock, kLoadTimeout, [this] { return is_coverage_known_; }))
+  if (files_ && !coverage_wakeup_.wait_for(lock, kLoadTimeout, [this] { return is_coverage_known_; }))
     return {{}, {}, "its disk"};
   RecordCoverage coverage;
-  const WallTime covered_time = covered_times_.empty() ? synchronized_time_ : covered_times_.front();
-  if (is_serving_backup_ || read_wall_clock() - covered_time > kMaxActivityAge) coverage.received_time = covered_time;
-  if (is_isolated()) coverage.received_time = std::min(covered_time, synchronized_time_ - kMaxCheckpointInterval);
-  // One silent region may be down. If most are silent, this one is cut off, and they go on recording.
-  const WallTime median_time = covered_times_.empty() ? covered_time : covered_times_[covered_times_.size() / 2];
-  // A period without an end ends where the backup does, unless other nodes may have later records.
-  const bool needs_whole_period = query.to < kOngoing || has_stopped_isolated_ || has_reached_archive_;
-  // The times of a query are rounded up to seconds.
-  const WallTime required_time = (needs_whole_period ? query.to : query.from) - 1s;
-  if (is_serving_backup_ ? required_time > median_time
-                         : is_isolated() && query.to + kMaxCheckpointInterval >= synchronized_time_) {
-    coverage.pending_source = "a gateway";
-  }
-  if (!is_serving_backup_ && !covered_times_.empty() && query.to - 1s > median_time &&
-      std::min(covered_times_.back(), read_wall_clock()) - median_time > kMaxActivityAge) {
-    coverage.pending_source = "the other regions";
-  }
+  for (const auto& [region, time] : get_covered_times(read_wall_clock()))
+    coverage.received_time = std::min(coverage.received_time, time);
   if (!pending_source_.empty() && query.from < resume_time_ &&
       format_record_file_name(query.to) >= first_pending_name_) {
     coverage.pending_source = pending_source_;
@@ -180,10 +195,9 @@ void RecordService::run_writer(const std::stop_token& stop) {
     const bool is_serving_backup = copier.is_serving_backup();
     lock.lock();
     is_serving_backup_ = is_serving_backup;
-    has_stopped_isolated_ = is_serving_backup && copier.is_isolated();
     first_pending_name_ = copier.find_first_pending_name();
     pending_source_ = source;
-    covered_times_ = coverage_tracker_.list_covered_times(*config);
+    stored_coverage_ = coverage_tracker_;
     is_coverage_known_ = true;
     coverage_wakeup_.notify_all();
     wakeup_.wait_for(lock, stop, deadline - read_monotonic_clock(), [this] { return !envelopes_.empty(); });
@@ -191,12 +205,10 @@ void RecordService::run_writer(const std::stop_token& stop) {
     const std::string damaged_name = is_serving_backup ? "" : std::exchange(damaged_file_name_, {});
     config = config_;
     const bool has_reached_gateway = keeper_.get_synchronized_time() != kLongAgo;
-    const bool has_lost_gateways = is_isolated();
     const std::optional<WallTime> outage_start = std::exchange(outage_start_, {});
     lock.unlock();
     if (has_reached_gateway) copier.note_gateway_contact();
     if (outage_start) copier.add_outage(*config, *outage_start, read_wall_clock());
-    copier.set_isolated(has_lost_gateways);
     if (!damaged_name.empty()) copier.repair_file(*config, damaged_name);
     for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
     if (read_monotonic_clock() < write_time) continue;
@@ -265,6 +277,7 @@ Result<std::vector<Record>> RecordService::select_records(const RecordQuery& que
 
 // The files, then the ledger, and last the text of a read error or the trailer of the coverage.
 BodyReader RecordService::encode_records(const RecordQuery& query) {
+  wait_for_records(query);
   const RecordCoverage coverage = find_coverage(query);
   const auto reader = std::make_shared<RecordReader>(files_ ? files_->create_reader(query) : RecordReader({}, query));
   const std::string trailer = format_coverage_trailer(coverage);

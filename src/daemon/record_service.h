@@ -1,7 +1,6 @@
 // Connects a RecordKeeper to a running relay, to the admin server and, on an archive, to the disk.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -30,8 +29,6 @@ class RecordService {
              const Credentials& credentials);
   void set_config(std::shared_ptr<const NetworkConfig> config);
   void receive_message(const std::string& peer, Bytes message);
-  // This archive is connected to another, so it is a part of a running network, and no lone backup.
-  void note_archive_contact() { has_reached_archive_ = true; }
 
   DeliveryView create_view();
   // Adds a gateway's counts of subscriptions, and an archive's failure to write or its lack of past days.
@@ -44,7 +41,9 @@ class RecordService {
   Result<std::vector<Record>> select_records(const RecordQuery& query);
   void route_envelope(const std::string& sender, ArchiveEnvelope envelope);
   void review_synchronization(const ClockReading& time);
-  bool is_isolated() const;
+  std::map<std::string, WallTime> get_covered_times(WallTime now);
+  bool awaits_records(const RecordQuery& query, WallTime now);
+  void wait_for_records(const RecordQuery& query);
   RecordCoverage find_coverage(const RecordQuery& query);
   void load_records();
   void record_read_error(const RecordReader& reader);
@@ -58,13 +57,14 @@ class RecordService {
   std::shared_ptr<const NetworkConfig> config_;
   RecordKeeper keeper_;
   std::string disk_problem_;
-  bool is_coverage_known_ = false;  // The writer's thread has set the next five members.
-  std::vector<WallTime> covered_times_;
+  bool is_coverage_known_ = false;   // The writer's thread has set the next four members.
+  CoverageTracker stored_coverage_;  // Of the files.
   std::string pending_source_;
   std::string first_pending_name_;  // Of the files that are still to be copied.
   bool is_serving_backup_ = false;
-  bool has_stopped_isolated_ = false;  // The backup ends with the loss of its gateways.
-  WallTime resume_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.
+  WallTime start_time_;
+  WallTime resume_time_ =
+      start_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.
   WallTime synchronized_time_ = resume_time_;  // When the ledger last had all records of a gateway.
   std::optional<WallTime> outage_start_;       // For the writer's thread.
   std::vector<ArchiveEnvelope> envelopes_;     // For the writer's thread.
@@ -73,7 +73,6 @@ class RecordService {
   std::string damaged_file_name_;  // For the writer to repair.
   std::string read_error_;         // The last one that was logged.
   std::mutex report_mutex_;        // Only one /report at a time holds its records in memory.
-  std::atomic<bool> has_reached_archive_ = false;
   std::optional<Timer> review_timer_;
   std::optional<RecordFiles> files_;
   uint64_t written_change_ = 0;       // Of the writer's thread.

@@ -116,8 +116,6 @@ Result<> RelayHost::run(RelayHooks hooks) {
         [this, index](Instant now) {
           NodeStatus status = relay_.get_status(now, index);
           if (index == 0 && hooks_.list_publishers) status.publishers = hooks_.list_publishers(now);
-          if (index == 0 && hooks_.has_archive_peer && hooks_.has_archive_peer())
-            telemetry_.get_records().note_archive_contact();
           return status;
         },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });

@@ -36,8 +36,6 @@ struct RelayHooks {
   std::function<SaveLags()> get_save_lags;
   // Those that reach the archive and no ingest. Called on the thread of worker 0.
   std::function<std::vector<PublisherStatus>(Instant now)> list_publishers;
-  // Whether the archive is connected to another. Called on the thread of worker 0.
-  std::function<bool()> has_archive_peer;
   // Called on the thread of worker 0, after Relay::set_config.
   std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;
   std::filesystem::path record_directory;  // Where the delivery records are kept.

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <cmath>
 #include <cstring>
 
 #include "monitoring/dashboard_assets.h"
@@ -101,11 +102,11 @@ Response create_record_response(const AdminOptions& options, MHD_Connection* con
   RecordQuery query{.client = get_parameter("client"), .feed = get_parameter("feed")};
   for (const auto& [name, time] : {std::pair{"from", &query.from}, {"to", &query.to}}) {
     const std::string text = get_parameter(name);
-    uint32_t seconds = 0;
+    double seconds = 0;
     if (text.empty()) continue;
-    if (!absl::SimpleAtoi(text, &seconds))
+    if (!absl::SimpleAtod(text, &seconds) || !(0 <= seconds && seconds <= UINT32_MAX))
       return {MHD_HTTP_BAD_REQUEST, kPlainText, fmt::format("{}={} is not in Unix seconds\n", name, quote_text(text))};
-    *time = WallTime{std::chrono::seconds{seconds}};
+    *time = WallTime{std::llround(seconds * 1000) * 1ms};
   }
   MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kRecordTimeoutSeconds);
   if (path == "/records") return {MHD_HTTP_OK, "application/octet-stream", "", options.encode_records(query)};

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "records/attribution.h"
+#include "records/record_coverage.h"
 
 namespace feedrelay {
 namespace {
@@ -186,14 +187,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
 }
 
 void add_complete_time(json& report, std::span<const Record> records, const RecordQuery& query, WallTime covered_time) {
-  WallTime time = covered_time;
-  // The totals of a subscription that was running then are those of its last checkpoint.
-  for (const Record& record : records) {
-    if (!record.is_event() && record.status == RecordStatus::kOpen &&
-        record.get_end() + 2 * kMaxCheckpointInterval > covered_time) {
-      time = std::min(time, record.get_end());
-    }
-  }
+  const WallTime time = find_complete_time(records, query, covered_time);
   report["complete_until"] = time >= query.to    ? report.at("to")
                              : time > query.from ? json(format_utc_time(time))
                                                  : json();

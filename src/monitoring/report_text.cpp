@@ -81,9 +81,11 @@ std::string format_report_csv(const json& report) {
       "client",         "feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets",
       "released_bytes", "gaps", "gap_packets",   "gap_seconds",    "availability"};
   for (const Outcome cause : kGapCauses) keys.push_back(fmt::format("{}_gap_seconds", get_outcome_name(cause)));
+  keys.emplace_back("complete_until");
   std::string text = fmt::format("{}\r\n", fmt::join(keys, ","));
   for (json& row : list_rows(report)) {
     for (const auto& cause : row.at("gap_seconds_by_cause").items()) row[cause.key() + "_gap_seconds"] = cause.value();
+    row["complete_until"] = report.value("complete_until", json());
     std::vector<std::string> fields;
     fields.reserve(keys.size());
     for (const std::string& key : keys) fields.push_back(format_csv_field(row.at(key)));

@@ -52,17 +52,17 @@ std::optional<WallTime> CoverageTracker::add_records(std::span<const Record> rec
   return interruption_start;
 }
 
-std::vector<WallTime> CoverageTracker::list_covered_times(const NetworkConfig& config) const {
-  std::vector<WallTime> covered_times;
-  std::set<std::string_view> regions;
+std::map<std::string, WallTime> CoverageTracker::get_covered_times(const NetworkConfig& config) const {
+  // Release 0.2.0 recorded no activity. Otherwise the other regions soon record a region that they do not hear.
+  const WallTime unheard_time =
+      last_record_end_ ? *last_record_end_ - (activity_ends_.empty() ? 0s : 2 * kNodeTimeout) : WallTime{};
+  std::map<std::string, WallTime> covered_times;
   for (const NodeConfig& node : config.nodes) {
-    if (node.role != Role::kGateway || !regions.insert(node.region).second) continue;
+    if (node.role != Role::kGateway) continue;
     const auto& times = activity_ends_.contains(node.region) ? activity_ends_ : unreachable_starts_;
-    if (const auto found = times.find(node.region); found != times.end()) covered_times.push_back(found->second);
+    const auto found = times.find(node.region);
+    covered_times[node.region] = found != times.end() && !activity_ends_.empty() ? found->second : unheard_time;
   }
-  // Release 0.2.0 recorded no activity.
-  if (last_record_end_ && (activity_ends_.empty() || covered_times.empty())) return {*last_record_end_};
-  std::ranges::sort(covered_times);
   return covered_times;
 }
 

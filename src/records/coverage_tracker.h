@@ -1,4 +1,4 @@
-// Finds up to which time an archive has the records of every region, from the EventKind::kRegionActive records of
+// Finds up to which time a node has the records of every region, from the EventKind::kRegionActive records of
 // their leaders.
 #pragma once
 
@@ -19,8 +19,8 @@ class CoverageTracker {
   // `records` are in the order of their changes. If a region's continue after an interruption whose first records the
   // gateways may no longer hold, returns the start of that interruption.
   std::optional<WallTime> add_records(std::span<const Record> records, WallTime now);
-  // In ascending order: the time up to which each known region's records are here. Empty if there is no record.
-  std::vector<WallTime> list_covered_times(const NetworkConfig& config) const;
+  // By region: the time up to which its records are here. Zero if there is no record at all.
+  std::map<std::string, WallTime> get_covered_times(const NetworkConfig& config) const;
   // True if each region's leader has recorded without interruption from its last stored activity, which was at most
   // `max_downtime` before `start_time`, until after `start_time`. It then holds all records of that downtime.
   bool is_downtime_covered(const NetworkConfig& config, WallTime start_time, Duration max_downtime) const;

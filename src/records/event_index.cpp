@@ -42,7 +42,8 @@ std::string_view get_event_name(EventKind kind) {
                               "on_air",
                               "feed_ended",
                               "region_active",
-                              "path_down"};
+                              "path_down",
+                              "records_lost"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -58,7 +59,8 @@ std::string describe_event(const Event& event) {
                                 "",
                                 "",
                                 "",
-                                "{0} is down"};
+                                "{0} is down",
+                                "delivery records of region {0} are lost"};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 

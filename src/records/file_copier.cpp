@@ -30,6 +30,19 @@ constexpr std::string_view kFirstFileName = "0";
 // A file's name with this suffix sorts between that file and the next.
 constexpr char kNextFileSuffix = '+';
 
+// True if `ledger` has a record that ended before `time`, and that `copy` lacks or has only as an open one.
+bool lacks_records(const Ledger& copy, const Ledger& ledger, WallTime time) {
+  bool is_lacking = false;
+  ledger.visit_changes(0, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    const Record* copied = copy.find_record(record.get_key());
+    is_lacking =
+        record.get_end() < time &&
+        (copied == nullptr || (record.status >= RecordStatus::kClosed && copied->status == RecordStatus::kOpen));
+    return !is_lacking;
+  });
+  return is_lacking;
+}
+
 }  // namespace
 
 FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::string archive_name, WallTime now,
@@ -37,14 +50,14 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
     : files_(files),
       archive_name_(std::move(archive_name)),
       first_current_name_(format_record_file_name(now)),
+      start_time_(now),
       copy_time_(now),
       random_(seed),
       send_(std::move(send)) {
   load_progress();
   std::error_code error;
   const fs::path progress_path = files_.get_directory() / kProgressFileName;
-  is_isolated_ = fs::file_size(progress_path, error) == 0;
-  was_complete_at_start_ = is_isolated_ || !fs::exists(progress_path, error);
+  was_complete_at_start_ = fs::file_size(progress_path, error) == 0 || !fs::exists(progress_path, error);
   is_full_copy_ = !was_complete_at_start_ && fs::exists(files_.get_directory() / kNewDiskMarkerName, error);
   had_current_file_ = fs::exists(files_.get_directory() / first_current_name_, error);
   add_sources(config, now);
@@ -52,10 +65,6 @@ FileCopier::FileCopier(RecordFiles& files, const NetworkConfig& config, std::str
 
 void FileCopier::note_gateway_contact() {
   if (!std::exchange(has_reached_gateway_, true)) save_progress();
-}
-
-void FileCopier::set_isolated(bool is_isolated) {
-  if (has_reached_gateway_ && std::exchange(is_isolated_, is_isolated) != is_isolated) save_progress();
 }
 
 void FileCopier::add_outage(const NetworkConfig& config, WallTime start, WallTime now) {
@@ -136,7 +145,7 @@ void FileCopier::save_progress() const {
   const fs::path new_disk_path = files_.get_directory() / kNewDiskMarkerName;
   const bool is_new_disk = is_full_copy_ && !sources_.empty();
   if (!is_new_disk) fs::remove(new_disk_path, error);
-  if (text.empty() && !is_isolated_) {
+  if (text.empty()) {
     fs::remove(path, error);
     return;
   }
@@ -153,6 +162,7 @@ void FileCopier::save_progress() const {
 Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
   if (std::erase_if(sources_, [&](const auto& entry) { return config.find_node(entry.first) == nullptr; }) > 0)
     save_progress();
+  if (first_poll_time_ == kNever) first_poll_time_ = now;
   finish_repairs();
   is_full_copy_ &= !sources_.empty();
   Instant deadline = kNever;
@@ -273,7 +283,7 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   source.is_request_pending = false;
   source.request_time = now + kMinRequestInterval;
   if (source.bytes.size() < part.file_size) return;
-  if (const Result<> stored = store_file(source, part.state); !stored) {
+  if (const Result<> stored = store_file(now, source, part.state); !stored) {
     spdlog::warn("cannot store the delivery records of {}: {}", archive, stored.error().message);
     source.request_time = now + kStoreRetryInterval;
     return;
@@ -288,13 +298,18 @@ void FileCopier::request_next_file(Source& source) {
 }
 
 // Appends the records that this archive's file of that day lacks.
-Result<> FileCopier::store_file(const Source& source, FileState state) {
+Result<> FileCopier::store_file(Instant now, const Source& source, FileState state) {
   const std::string name = fs::path(source.file_name).filename();
   Ledger ledger;
   RecordReader reader({files_.get_directory() / name}, {});
   merge_records(reader, ledger);
   const uint64_t last_own_change = ledger.get_last_change();
-  decode_records(source.bytes, {}, ledger);
+  Ledger copy;
+  decode_records(source.bytes, {}, copy);
+  // The source was down, or cut off, for a part of the day. Newer records may still be on their way to it.
+  const WallTime settled_time = start_time_ + (now - first_poll_time_) - 2 * kMaxCheckpointInterval;
+  const bool is_stale = lacks_records(copy, ledger, settled_time);
+  for (const Record& record : copy.select_records({})) ledger.merge(record);
   std::vector<Record> records;
   ledger.visit_changes(last_own_change, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
     records.push_back(record);
@@ -305,12 +320,14 @@ Result<> FileCopier::store_file(const Source& source, FileState state) {
   const auto needs_source = [this](const Record& record) {
     return record.get_end() < copy_time_ - RecordKeeper::kMaxRecordAge;
   };
+  // The copies that counted as intact lacked these records.
+  if (has_loss && std::ranges::any_of(records, needs_source)) intact_names_.erase(name);
   if (has_loss && !intact_names_.contains(name) && parse_record_file_name(name) &&
       (is_full_copy_ || last_own_change == 0 || std::ranges::any_of(records, needs_source))) {
     if (Result<> marked = files_.create_loss_marker(name); !marked) return marked;
   }
   Result<> appended = files_.append_records(records);
-  if (appended && !has_loss && state == FileState::kComplete && !source.bytes.empty()) {
+  if (appended && !has_loss && !is_stale && state == FileState::kComplete && !source.bytes.empty()) {
     intact_names_.insert(name);
     files_.remove_loss_marker(name);
   }

@@ -29,7 +29,7 @@ class FileCopier {
   // No gateway has answered from `start` to `now`, so the files of that time are to be copied.
   void add_outage(const NetworkConfig& config, WallTime start, WallTime now);
   // Copies the files from `name` on, and then removes the damage from that one. It gets a loss marker unless a copy of
-  // it was intact.
+  // it was intact, and had the records that are still readable here.
   void repair_file(const NetworkConfig& config, const std::string& name);
   // The gateways have supplied all records of the downtime before this start. If no other copy is due, a file that its
   // source cannot read is then skipped.
@@ -40,9 +40,6 @@ class FileCopier {
   std::string find_first_pending_name() const;
   // Call it before records of a gateway are appended to the files.
   void note_gateway_contact();
-  // Whether the gateways have stopped answering. The value outlasts a restart.
-  void set_isolated(bool is_isolated);
-  bool is_isolated() const { return is_isolated_; }
   // True if this archive has files, had no copy pending when it stopped, and has reached no gateway since its start.
   bool is_serving_backup() const;
 
@@ -66,20 +63,21 @@ class FileCopier {
   void report_read_error(const ArchiveEnvelope& envelope, const FilePart& part);
   void receive_file_part(Instant now, const std::string& archive, const FilePart& part);
   FileState get_file_state(const std::string& name) const;
-  Result<> store_file(const Source& source, FileState state);
+  Result<> store_file(Instant now, const Source& source, FileState state);
   void request_next_file(Source& source);
 
   RecordFiles& files_;
   std::string archive_name_;
   std::string first_current_name_;  // Of the day on which this archive started, or of its last outage.
   bool has_reached_gateway_ = false;
-  bool is_isolated_ = false;
   bool was_complete_at_start_ = false;
   bool had_current_file_ = false;  // At its start.
   bool is_downtime_covered_ = false;
   bool has_later_copy_ = false;  // An outage or a repair has started one.
   bool is_full_copy_ = false;    // The disk is new, or was when an interrupted copy began.
-  WallTime copy_time_;           // Of the start, or the end of the last outage.
+  WallTime start_time_;
+  Instant first_poll_time_ = kNever;  // Corresponds to `start_time_`.
+  WallTime copy_time_;                // Of the start, or the end of the last outage.
   Random random_;
   SendFunction send_;
   std::map<std::string, Source> sources_;  // By archive.

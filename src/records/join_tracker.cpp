@@ -4,8 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "records/record_messages.h"
-
 namespace feedrelay {
 namespace {
 
@@ -18,8 +16,11 @@ void JoinTracker::record_contact(Instant now, const std::string& node) {
   if (heard_nodes_.insert(node).second) first_contact_time_ = now;
 }
 
-void JoinTracker::record_run_age(Duration run_age) {
-  if (!std::exchange(has_received_heartbeat_, true) && run_age < kNodeTimeout) is_joining_ = false;
+void JoinTracker::record_heartbeat(Instant now, const Heartbeat& heartbeat) {
+  // The whole network is starting.
+  if (!std::exchange(has_received_heartbeat_, true) && heartbeat.run_age < kNodeTimeout) is_joining_ = false;
+  // The sender knew this gateway before its start, so a cut link, and no missing reload, has kept the two apart.
+  if (heartbeat.gateway_list_age > now - start_time_) is_joining_ = false;
 }
 
 void JoinTracker::update(Instant now, const NetworkConfig& config, const NodeConfig& self, bool is_isolated) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "records/record_messages.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
@@ -11,9 +12,10 @@ namespace feedrelay {
 // Such a gateway hears nobody at first, and then one node after another. The silence of the rest proves no outage.
 class JoinTracker {
  public:
+  explicit JoinTracker(Instant start_time) : start_time_(start_time) {}
+
   void record_contact(Instant now, const std::string& node);
-  // Of each heartbeat. If the sender of the first one has just started, the whole network is starting.
-  void record_run_age(Duration run_age);
+  void record_heartbeat(Instant now, const Heartbeat& heartbeat);
   void update(Instant now, const NetworkConfig& config, const NodeConfig& self, bool is_isolated);
   void end_join() { is_joining_ = false; }
   bool is_joining() const { return is_joining_; }
@@ -21,6 +23,7 @@ class JoinTracker {
  private:
   bool has_heard_all_peers(const NetworkConfig& config, const NodeConfig& self) const;
 
+  Instant start_time_;
   std::set<std::string> heard_nodes_;
   Instant first_contact_time_;  // With the node that was last added to heard_nodes_.
   bool has_received_heartbeat_ = false;

@@ -59,10 +59,11 @@ void Ledger::erase_entry(const Entry& entry) {
   entries_.erase(key);
 }
 
-void Ledger::expire(WallTime time, size_t max_count) {
+void Ledger::expire(WallTime time, size_t max_count, const std::function<void(const Record&)>& on_eviction) {
   while (!changes_.empty()) {
     const Entry& entry = *changes_.begin()->second;
     if (entry.record->get_end() >= time && changes_.size() <= max_count) return;
+    if (on_eviction) on_eviction(*entry.record);
     erase_entry(entry);
   }
 }

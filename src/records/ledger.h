@@ -24,7 +24,7 @@ class Ledger {
   void update(const Record& record);
   void publish(const RecordKey& key);
   // Removes the least recently changed records, while they ended before `time` or more than `max_count` remain.
-  void expire(WallTime time, size_t max_count);
+  void expire(WallTime time, size_t max_count, const std::function<void(const Record&)>& on_eviction = {});
   // While more than `max_count` remain, removes the least recently changed records of the client that has most, unless
   // it has no more than an eighth of `max_count`.
   void limit_client_share(size_t max_count);

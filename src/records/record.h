@@ -37,6 +37,7 @@ enum class EventKind : uint8_t {
   kFeedEnded,     // The moment at which a publisher declared its feed off air.
   kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
   kPathDown,      // No evidence. One path is down while another between the same ends, or to another gateway, works.
+  kRecordsLost,   // No evidence. A gateway has evicted records of this region and time before an archive had them.
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
@@ -94,8 +95,8 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kPathDown && state <= DeliveryState::kBetweenEpochs &&
-           is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kRecordsLost &&
+           state <= DeliveryState::kBetweenEpochs && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
            0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence;

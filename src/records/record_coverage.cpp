@@ -13,6 +13,23 @@ constexpr size_t kMaxTrailerBytes = kTrailerPrefix.size() + 42 + kMaxNameBytes;
 
 }  // namespace
 
+WallTime find_complete_time(std::span<const Record> records, const RecordQuery& query, WallTime covered_time) {
+  WallTime time = covered_time;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Record& record = records[index];
+    const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
+    if (record.event == EventKind::kRecordsLost && record.get_end() > query.from) time = std::min(time, record.start);
+    // Its totals are those of its last checkpoint.
+    if (is_last && is_running(record, covered_time)) time = std::min(time, record.get_end());
+    // One leader's activity has no interruption, so the other records of that time are missing too.
+    if (record.event == EventKind::kRegionActive && !is_last && records[index + 1].start > query.from &&
+        (record.status == RecordStatus::kOpen || records[index + 1].index != record.index + 1)) {
+      time = std::min(time, record.get_end());
+    }
+  }
+  return time;
+}
+
 std::string format_coverage_trailer(const RecordCoverage& coverage) {
   if (coverage == RecordCoverage{}) return "";
   return fmt::format("{}{} {} {}", kTrailerPrefix, coverage.received_time.time_since_epoch() / 1ns,

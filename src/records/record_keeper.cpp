@@ -35,6 +35,9 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       replicator_(ledger_, mix_bits(seed) | 2, send_),
       subscriptions_(ledger_, self_.region, send_),
       events_(ledger_, self_, seed, now, send_),
+      join_tracker_(now),
+      checkpoints_(ledger_, self_.region),
+      losses_(ledger_, self_.region),
       heartbeat_{mix_bits(seed + 1)},
       review_time_(now),
       run_start_time_(now),
@@ -57,6 +60,9 @@ void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
     if (is_peer && node.region == self_.region && node.name != self_.name) ledger_peers_.push_back(&node);
     edge_count += node.role == Role::kEdge && node.region == self_.region ? 1 : 0;
   }
+  std::vector<std::string> gateway_names;
+  for (const NodeConfig* gateway : gateways_.at(self_.region)) gateway_names.push_back(gateway->name);
+  if (std::exchange(gateway_names_, gateway_names) != gateway_names) gateway_list_time_ = review_time_;
   is_large_region_ = edge_count * gateways_.at(self_.region).size() >= kMinLargeRegionLinkCount;
 }
 
@@ -72,6 +78,8 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   if ((sender.role == Role::kGateway || sender.role == Role::kArchive) &&
       replicator_.receive_message(time.now, peer, message)) {
     if (!is_local) events_.mark_region_heard(time.now, sender.region);
+    if (const auto request = decode_message<ChangeRequest>(message))
+      checkpoints_.request_checkpoint(request->checkpoint_time, time.wall_time);
   } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
     // The leader then depends on this gateway for the edge's reports.
     const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer) ||
@@ -126,7 +134,7 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
       events_.mark_region_heard(now, region);
     }
   }
-  join_tracker_.record_run_age(heartbeat.run_age);
+  join_tracker_.record_heartbeat(now, heartbeat);
   events_.receive_heartbeat(now, sender, std::move(heartbeat));
 }
 
@@ -190,8 +198,10 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   if (self_.role == Role::kIngest || !publishers.empty()) send_inputs(time.now, publishers);
   request_changes(time);
   ledger_.limit_client_share(kMaxRecordCount);
-  ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount);
+  ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount,
+                 [this](const Record& record) { losses_.note_eviction(record); });
   if (self_.role != Role::kGateway) return;
+  losses_.record_losses();
 
   // What an isolated gateway sees is not true of the network. Nor is what it missed meanwhile.
   const bool is_isolated = events_.is_isolated(time.now);
@@ -206,12 +216,15 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
   events_.review(time, *config_, links, is_leader);
   subscriptions_.review(time, *config_, is_leader);
+  checkpoints_.publish_records(time.wall_time);
+  if (catch_up_time_ > resume_time_) losses_.review(time, *config_);
 }
 
 Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const {
   Heartbeat heartbeat = heartbeat_;
   heartbeat.skipped_count = skipped_count;
   heartbeat.run_age = now - run_start_time_;
+  heartbeat.gateway_list_age = now - gateway_list_time_;
   return encode_message(heartbeat);
 }
 
@@ -302,6 +315,7 @@ bool RecordKeeper::has_caught_up(Instant now) const {
 
 void RecordKeeper::request_changes(const ClockReading& time) {
   const Instant now = time.now;
+  replicator_.set_checkpoint_time(checkpoints_.get_requested_time());
   for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(now, peer->name);
   if (self_.role != Role::kGateway) return;
   const std::string& leader = find_leader(now).name;

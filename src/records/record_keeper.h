@@ -6,8 +6,10 @@
 #include <optional>
 #include <set>
 
+#include "records/checkpoint_publisher.h"
 #include "records/event_recorder.h"
 #include "records/join_tracker.h"
+#include "records/loss_recorder.h"
 #include "records/replicator.h"
 #include "records/subscription_recorder.h"
 
@@ -36,6 +38,8 @@ class RecordKeeper {
   Ledger& get_ledger() { return ledger_; }
   // Set it while an archive reads its files into the ledger.
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
+  // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.
+  void request_checkpoint(WallTime time, WallTime now) { checkpoints_.request_checkpoint(time, now); }
   // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
   bool is_current(Instant now) const;
   // When this node last had all records of a peer in its region.
@@ -73,7 +77,11 @@ class RecordKeeper {
   SubscriptionRecorder subscriptions_;
   EventRecorder events_;
   JoinTracker join_tracker_;
+  CheckpointPublisher checkpoints_;
+  LossRecorder losses_;
 
+  std::vector<std::string> gateway_names_;  // Of this region.
+  Instant gateway_list_time_;               // Of their last change.
   bool is_large_region_ = false;
   std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
   std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.

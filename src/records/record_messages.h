@@ -71,11 +71,12 @@ struct Heartbeat {
   bool has_stalled_feeds = false;        // Requests OffAirFeeds.
   std::vector<uint32_t> source_regions;  // Gateways only: the hashes of the regions that answer its requests.
   Duration run_age{};
-  uint8_t skipped_count = 0;  // Edges only: the heartbeats since the last one that were not sent to this gateway.
+  uint8_t skipped_count = 0;    // Edges only: the heartbeats since the last one that were not sent to this gateway.
+  Duration gateway_list_age{};  // Since the sender's start, or the last change of its region's gateways.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count);
+    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age);
   }
 };
 
@@ -128,10 +129,11 @@ struct ChangeRequest {
   // The requester has the records of this region that end after `excluded_time`.
   std::string excluded_region;
   WallTime excluded_time;
+  WallTime checkpoint_time;  // See CheckpointPublisher.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time);
+    visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time, checkpoint_time);
   }
 };
 

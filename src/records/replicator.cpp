@@ -25,7 +25,7 @@ void Replicator::request_changes(Instant now, const std::string& peer, const std
 
 void Replicator::send_request(const std::string& peer, Cursor& cursor) {
   send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
-                                           cursor.excluded_region, cursor.excluded_time}));
+                                           cursor.excluded_region, cursor.excluded_time, checkpoint_time_}));
 }
 
 bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {

@@ -21,6 +21,8 @@ class Replicator {
                        WallTime excluded_time = {});
   // While `is_loading`, no peer counts as synchronized with this ledger.
   void set_loading(bool is_loading) { is_loading_ = is_loading; }
+  // Requests carry it from now on.
+  void set_checkpoint_time(WallTime time) { checkpoint_time_ = time; }
   // Returns false if `message` is of another protocol.
   bool receive_message(Instant now, const std::string& peer, Bytes message);
 
@@ -50,6 +52,7 @@ class Replicator {
   SendToNode send_;
   std::map<std::string, Cursor> cursors_;
   bool is_loading_ = false;
+  WallTime checkpoint_time_;
 };
 
 }  // namespace feedrelay

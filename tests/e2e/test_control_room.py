@@ -160,20 +160,23 @@ def test_the_report_has_every_byte_after_all_nodes_have_restarted(network, live_
     for subscription, name in [(numbered, "007"), (live_feed, "holder")]:
         expected[name] += count_gap_packets(subscription) * PACKET_BYTES
     wait_until(lambda: read_stored_bytes() == expected, "the other region's archive has the final counts")
-    before = read_report(network.config_path)["clients"]
+    before = read_report(network.config_path)
     network.stop_process("archive-east")
     network.kill_processes()
     assert "no archive or gateway" in run_feedrelay("report", "--config", network.config_path, expected_status=1).stderr
     network.start_nodes("archive-east")
-    assert read_report(network.config_path)["clients"] == before
+    period = ["--to", before["to"]]
+    assert read_report(network.config_path, *period)["clients"] == before["clients"]
     assert read_report(network.config_path, "--to", "now-1h")["clients"] == []
 
-    text = run_feedrelay("report", "--config", network.config_path, "--client", "007", "--format", "csv").stdout
+    arguments = ["report", "--config", network.config_path, *period]
+    text = run_feedrelay(*arguments, "--client", "007", "--format", "csv").stdout
     header, *lines = text.splitlines()
     [row] = csv.DictReader(lines, header.split(","), quoting=csv.QUOTE_NONNUMERIC)
-    assert (row["client"], row["released_bytes"]) == ("007", before[0]["released_bytes"])
+    assert (row["client"], row["released_bytes"]) == ("007", before["clients"][0]["released_bytes"])
     assert row["on_air_seconds"] > 1
-    assert "holder  feed-0" in run_feedrelay("report", "--config", network.config_path).stdout
+    assert "holder  feed-0" in run_feedrelay(*arguments).stdout
+    assert "holder  feed-0" in run_feedrelay("report", "--config", network.config_path, expected_status=1).stdout
 
     network.start_nodes("gateway-east")
     wait_until(lambda: '"007"' in network.fetch_admin_page("gateway-east", "/report"), "the gateway has the history")

@@ -1,5 +1,6 @@
 """Archives serve stored delivery records, whatever else happens to their files."""
 
+import csv
 import json
 import os
 import shutil
@@ -9,6 +10,7 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+from live_feed import PACKET_BYTES
 from local_network import LocalNetwork, run_feedrelay, wait_until
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
@@ -33,18 +35,19 @@ def wait_for_file_copy(network, archive):
     )
 
 
-def read_report(network, expected_status=0):
-    arguments = ["report", "--config", network.config_path, "--format", "json"]
+def read_report(network, *options, expected_status=0):
+    arguments = ["report", "--config", network.config_path, "--format", "json", *options]
     return json.loads(run_feedrelay(*arguments, expected_status=expected_status).stdout)
 
 
 def test_record_files_of_the_previous_release_give_the_same_report(network):
     start_archive_with_sample(network)
     expected = json.loads((SAMPLE_DIRECTORY / "report.json").read_text())
-    report = read_report(network)
+    report = read_report(network, expected_status=1)  # The records end before now.
     assert report["gaps"] == expected["gaps"]
     assert report["events"] == expected["events"]
     assert report["clients"] == expected["clients"]
+    read_report(network, "--to", report["complete_until"])
 
 
 def test_an_archive_with_a_new_disk_gets_the_records_of_past_days(network):
@@ -77,11 +80,8 @@ def test_an_archive_that_reaches_no_gateway_fails_the_report_of_that_time(networ
     wait_for_file_copy(network, archive)
     for name in network.get_nodes().keys() - {archive}:
         network.stop_process(name, signal.SIGKILL)
-    wait_until(lambda: not network.fetch_admin_page(archive, "/report"), "the archive notices its isolation", 15)
     read_report(network, expected_status=1)
     run_feedrelay("report", "--config", network.config_path, "--to", "now-10m")
-    marker_path = network.directory / f"{archive}.data" / "delivery" / "pending-copies"
-    wait_until(marker_path.exists, "the archive has stored that it lacks records")
     network.stop_process(archive)
     network.start_nodes(archive)
     read_report(network, expected_status=1)
@@ -96,15 +96,14 @@ def test_an_archive_that_restarts_while_its_gateway_is_down_is_complete_only_unt
     stop_time = time.time()
     for name in ["gateway-west", "archive-east"]:
         network.stop_process(name, signal.SIGKILL)
-    time.sleep(2)  # The times of a query are rounded to seconds.
     arguments = ["report", "--config", network.config_path]
     for _ in range(2):
         network.start_nodes("archive-west")
-        complete_time = read_report(network)["complete_until"]
+        complete_time = read_report(network, expected_status=1)["complete_until"]
         assert datetime.fromisoformat(complete_time).timestamp() <= stop_time
         assert json.loads(network.fetch_admin_page("archive-west", "/report"))["complete_until"] == complete_time
-        assert f"only until {complete_time}" in run_feedrelay(*arguments).stdout
-        assert f"only until {complete_time}" in run_feedrelay(*arguments, "--format", "csv").stderr
+        assert f"only until {complete_time}" in run_feedrelay(*arguments, expected_status=1).stdout
+        assert f"only until {complete_time}" in run_feedrelay(*arguments, "--format", "csv", expected_status=1).stderr
         assert "only until" not in run_feedrelay(*arguments, "--to", complete_time).stdout
         for option in ["--from", "--to"]:
             run_feedrelay(*arguments, option, "now", expected_status=1)
@@ -117,15 +116,15 @@ def test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report(net
     network.stop_process("gateway-west", signal.SIGKILL)
     network.stop_process("archive-west")
     network.start_nodes("archive-west")
-    time.sleep(8)  # An archive that keeps running is incomplete after 6 s.
-    assert network.fetch_admin_page("archive-west", "/report") is None
+    result = run_feedrelay("report", "--config", network.config_path, expected_status=1)
+    assert "records of region west may be missing after" in result.stderr
 
 
 def wait_for_complete_time(network: LocalNetwork) -> str:
     """Returns a `--to` value up to which archive-west has stored the records of all running regions."""
     wait_for_file_copy(network, "archive-west")
     end_time: str = read_report(network)["to"]
-    time.sleep(6)  # Exceeds a region's checkpoint interval plus the archive's write interval.
+    time.sleep(2)  # Exceeds the archive's write interval.
     return end_time
 
 
@@ -134,8 +133,6 @@ def test_an_archive_that_stopped_after_its_gateways_reports_the_time_before(netw
     end_time = wait_for_complete_time(network)
     for name in network.get_nodes().keys() - {"archive-west"}:
         network.stop_process(name, signal.SIGKILL)
-    marker_path = network.directory / "archive-west.data" / "delivery" / "pending-copies"
-    wait_until(marker_path.exists, "the archive has stored its isolation")
     for _ in range(2):
         network.stop_process("archive-west")
         network.start_nodes("archive-west")
@@ -143,18 +140,42 @@ def test_an_archive_that_stopped_after_its_gateways_reports_the_time_before(netw
         read_report(network, expected_status=1)
 
 
-def test_a_backup_reports_the_time_after_one_region_has_stopped(network: LocalNetwork) -> None:
+def test_a_report_fails_at_once_after_one_region_has_died(network: LocalNetwork, live_feed) -> None:
     network.start_nodes()
-    wait_for_complete_time(network)
-    for name, node in network.get_nodes().items():
-        if node["region"] != "west":
-            network.stop_process(name, signal.SIGKILL)
-    time.sleep(2)  # The times of a query are rounded to seconds.
+    live_feed.start()
     end_time = wait_for_complete_time(network)
-    for name in ["archive-west", "gateway-west"]:
+    for name, node in network.get_nodes().items():
+        if node["region"] == "west":
+            network.stop_process(name, signal.SIGKILL)
+    kill_time = time.time()
+    result = run_feedrelay("report", "--config", network.config_path, "--format", "csv", expected_status=1)
+    assert "region west" in result.stderr and "region east" not in result.stderr
+    [row] = csv.DictReader(result.stdout.splitlines())
+    assert end_time <= row["complete_until"] and datetime.fromisoformat(row["complete_until"]).timestamp() <= kill_time
+    read_report(network, "--to", end_time)
+    for name in ["archive-east", "gateway-east"]:
         network.stop_process(name, signal.SIGKILL)
-    network.start_nodes("archive-west")
-    assert "only until" in run_feedrelay("report", "--config", network.config_path, "--to", end_time).stdout
+    network.start_nodes("archive-east")
+    read_report(network, "--to", end_time)
+    read_report(network, "--to", f"{kill_time + 1:.0f}", expected_status=1)
+
+
+def test_a_report_from_one_archive_has_the_running_totals_of_another_region(network: LocalNetwork, live_feed) -> None:
+    network.start_nodes()
+    live_feed.start()
+    wait_for_file_copy(network, "archive-east")
+    # As on an archive's host, where the other admin addresses do not answer.
+    text = network.config_path.read_text()
+    for name, node in network.get_nodes().items():
+        if name != "archive-east":
+            text = text.replace(f'admin_address = "{node["admin_address"]}"', "")
+    config_path = network.directory / "archive-host.toml"
+    config_path.write_text(text)
+    released_bytes = live_feed.output_path.stat().st_size
+    report = json.loads(run_feedrelay("report", "--config", config_path, "--format", "json").stdout)
+    assert report["sources"] == ["archive-east"] and report["complete_until"] == report["to"]
+    # A period that cuts a record gets its share by time.
+    assert report["clients"][0]["released_bytes"] >= released_bytes - 25 * PACKET_BYTES
 
 
 def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) -> None:
@@ -162,15 +183,16 @@ def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) ->
     newest_path = max(directory.glob("*.records"))
     contents = newest_path.read_bytes()
     newest_path.write_bytes(contents[: len(contents) // 2].ljust(len(contents), b"\0"))
-    read_report(network, expected_status=1)
+    assert read_report(network, expected_status=1)["complete_until"] is None
 
 
 def test_a_backup_whose_older_file_ends_with_zeros_fails_the_report(network: LocalNetwork) -> None:
     _, directory = start_archive_with_sample(network)
-    assert read_report(network)["gap_count"] > 0
+    complete_time = read_report(network, expected_status=1)["complete_until"]
+    assert read_report(network, "--to", complete_time)["gap_count"] > 0
     contents = max(directory.glob("*.records")).read_bytes()
     (directory / "2020-01-01.records").write_bytes(contents + bytes(200))
-    read_report(network, expected_status=1)
+    read_report(network, "--to", complete_time, expected_status=1)
 
 
 def test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_accepted(network: LocalNetwork) -> None:
@@ -194,13 +216,14 @@ def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(ne
     archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
     network.start_nodes(*archives)
     wait_until(lambda: not any(network.fetch_admin_page(name, "/report") for name in archives), "both wait for a copy")
-    assert sorted(read_report(network)["sources"]) == sorted(archives)
+    assert sorted(read_report(network, expected_status=1)["sources"]) == sorted(archives)
 
 
 def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):
     name, directory = start_archive_with_sample(network)
     (directory / "2020-01-01.records").mkdir()
-    assert read_report(network, expected_status=1)["gap_count"] > 0
+    report = read_report(network, expected_status=1)
+    assert report["gap_count"] > 0 and report["complete_until"] is None
     assert "2020-01-01.records" in network.read_log(name)
     assert network.fetch_admin_page(name, "/metrics")
 

@@ -1,6 +1,4 @@
 // A gateway that is added to a running network is heard by one node after another, as they reload.
-#include <gtest/gtest-spi.h>
-
 #include "tests/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
@@ -91,10 +89,9 @@ TEST_P(RestartedGatewayTest, LeadsIfAnotherRegionHasNoRecordOfAnotherLeader) {
   expect_edge_restart_recorded(4s);
 }
 
-// Open bug: without a copied ledger, it waits as if it had been added.
 TEST_P(RestartedGatewayTest, LeadsIfNoOtherGatewayOrArchiveAnswers) {
   std::erase_if(keepers_, [](const auto& entry) { return entry.first[0] != 'a' || entry.first == "a-archive"; });
-  EXPECT_NONFATAL_FAILURE(expect_edge_restart_recorded(0s), "start_times");
+  expect_edge_restart_recorded(0s);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 namespace feedrelay {
 namespace {
 
+using Times = std::map<std::string, WallTime>;
 constexpr WallTime kNoon{1'800'014'400s};
 
 class CoverageTrackerTest : public testing::Test {
@@ -34,11 +35,12 @@ class CoverageTrackerTest : public testing::Test {
 };
 
 TEST_F(CoverageTrackerTest, CoverageEndsWithTheEarliestRegionOfTheConfiguration) {
-  EXPECT_TRUE(tracker_.list_covered_times(config_).empty());
+  EXPECT_EQ(tracker_.get_covered_times(config_), (Times{{"a", {}}, {"b", {}}}));
   add_activity("a", kNoon);
+  EXPECT_LT(tracker_.get_covered_times(config_).at("b"), kNoon);
   add_activity("b", kNoon - 1h);
   add_activity("removed", kNoon - 2h);
-  EXPECT_EQ(tracker_.list_covered_times(config_), (std::vector{kNoon - 1h, kNoon}));
+  EXPECT_EQ(tracker_.get_covered_times(config_), (Times{{"a", kNoon}, {"b", kNoon - 1h}}));
 }
 
 TEST_F(CoverageTrackerTest, ADowntimeIsCoveredOnlyIfItIsShortAndEveryLeaderHasOutlastedIt) {
@@ -70,8 +72,20 @@ TEST_F(CoverageTrackerTest, ARestartDuringAnInterruptionFindsItsStartInTheFiles)
     records.push_back(create_event(EventKind::kRegionUnreachable, "b", kNoon - age * 24h));
   }
   read_stored_records(records);
-  EXPECT_EQ(tracker_.list_covered_times(config_).at(0), kNoon - 96h);
+  EXPECT_EQ(tracker_.get_covered_times(config_).at("b"), kNoon - 96h);
   EXPECT_EQ(add_activity("b", kNoon - 24h), kNoon - 96h);
+}
+
+TEST_F(CoverageTrackerTest, AMissingPartOfOneLeadersActivityEndsTheCompleteTime) {
+  std::vector records(2, create_event(EventKind::kRegionActive, "a", kNoon));
+  records[0].status = RecordStatus::kClosed;
+  records[1].index = 1;
+  records[1].start = kNoon;
+  EXPECT_EQ(find_complete_time(records, {}, kNoon + 5h), kNoon + 5h);
+  records[1].index = 5;
+  records[1].start = kNoon + 1h;
+  EXPECT_EQ(find_complete_time(records, {}, kNoon + 5h), kNoon);
+  EXPECT_EQ(find_complete_time(records, {kNoon + 1h}, kNoon + 5h), kNoon + 5h);
 }
 
 TEST(RecordCoverage, TheTrailerIsRemovedFromTheBody) {

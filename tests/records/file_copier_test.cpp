@@ -1,7 +1,6 @@
 #include "records/file_copier.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -250,7 +249,6 @@ TEST_F(FileCopierTest, AnArchiveThatRestartedWhileItsPeerWasDownRepairsThatPeers
   EXPECT_FALSE(has_reader_error("a") || has_reader_error("b"));
 }
 
-// Open bug: the file of an archive that was down counts as an intact copy.
 TEST_F(FileCopierTest, AnArchiveThatMissedTheRecordsRepairsNoDamagedFile) {
   create_damaged_file("b", -3);
   append_records("a", -3, 0, 1);
@@ -258,7 +256,18 @@ TEST_F(FileCopierTest, AnArchiveThatMissedTheRecordsRepairsNoDamagedFile) {
   archives_.at("b")->copier.value().repair_file(config_, format_record_file_name(kNoon - 72h));
   run_for(10s);
   ASSERT_LT(count_stored_versions("b"), 40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_reader_error("b")), "has_reader_error");
+  EXPECT_TRUE(has_reader_error("a") && has_reader_error("b") && has_reader_error("c"));
+}
+
+TEST_F(FileCopierTest, AStaleCopyCompletesNoNewDiskBeforeOrAfterADamagedOne) {
+  for (const auto& [damaged, stale] : {std::pair{"b", "c"}, {"c", "b"}}) {
+    fs::remove_all(directory_);
+    create_damaged_file(damaged, -3);
+    append_records(stale, -3, 0, 1);
+    for (const char* name : {"a", "b", "c"}) start_archive(name);
+    run_for(10s);
+    EXPECT_TRUE(has_reader_error("a")) << damaged;
+  }
 }
 
 TEST_F(FileCopierTest, ANewDiskIsIncompleteIfAGatewaySuppliedTheRestOfADamagedFile) {
@@ -376,25 +385,6 @@ TEST_F(FileCopierTest, ABackupOfTheSameDayIsServedAtEveryStart) {
   start_archive("a");
   start_archive("a");
   EXPECT_EQ(find_pending_source(), "");
-}
-
-TEST_F(FileCopierTest, TheIsolationOfAnArchiveOutlastsRestartsUntilAGatewayAnswers) {
-  append_records("a", -1, 0, 1);
-  for (const bool is_isolated : {false, true}) {
-    for (const char* name : {"a", "b", "c"}) start_archive(name);
-    run_for(10s);
-    archives_.at("a")->copier.value().set_isolated(true);
-    archives_.at("a")->copier.value().set_isolated(is_isolated);
-    start_archive("a");
-    start_archive("a");
-    EXPECT_EQ(archives_.at("a")->copier.value().is_isolated(), is_isolated);
-    EXPECT_EQ(find_pending_source(), "");
-  }
-  archives_.at("a")->copier.value().note_gateway_contact();
-  archives_.at("a")->copier.value().set_isolated(false);
-  EXPECT_EQ(find_pending_source(), "b");
-  run_for(10s);
-  EXPECT_FALSE(fs::exists(directory_ / "a" / "pending-copies"));
 }
 
 TEST_F(FileCopierTest, OnlyTheNodesOfItsRoutePassOnAnEnvelope) {
