@@ -439,7 +439,7 @@ class Subscriber::State final : public SubscriberHost {
       return false;
     const bool has_alternative =
         std::ranges::any_of(candidates_, [&](const auto& other) { return has_condition(other, LinkCondition::kGood); });
-    return get_margin(now) > (has_alternative ? get_delay() / 2 : get_slack_floor(get_delay(), 0s) / 2);
+    return get_margin(now) > get_delay() / (has_alternative ? 2 : 10);
   }
 
   // Once another edge has accepted the subscription, an overloaded one owes it nothing, however the two links compare.
