@@ -27,14 +27,17 @@ def replay_feed(network, profile_name="holder.toml", expected_status=0):
     return output_path.read_bytes().splitlines(keepends=True) if output_path.exists() else []
 
 
-@pytest.fixture(params=["network-v1", "network-v2"])
-def stored_network(network, request):
+def start_stored_network(network, sample_name):
     shutil.rmtree(network.directory)
-    shutil.copytree(SAMPLES_DIRECTORY / request.param, network.directory)
-    for name in ("network.toml", "venue.toml", "holder.toml", "revoked.toml"):
-        path = network.directory / name
+    shutil.copytree(SAMPLES_DIRECTORY / sample_name, network.directory)
+    for path in network.directory.glob("*.toml"):
         path.write_text(path.read_text().replace("127.0.0.1", network.host))
     network.start_nodes()
+
+
+@pytest.fixture(params=["network-v1", "network-v2"])
+def stored_network(network, request):
+    start_stored_network(network, request.param)
     return network
 
 
