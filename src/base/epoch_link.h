@@ -37,6 +37,34 @@ constexpr const char* get_join_name(EpochJoin join) {
   return join == EpochJoin::kExact ? "exact" : join == EpochJoin::kNewStream ? "new_stream" : "estimated";
 }
 
+// What subscribers learn of an epoch's link. It starts as an estimated join with an unknown tail and only gains
+// certainty, so copies merge in any order.
+class JoinFlags {
+ public:
+  JoinFlags() = default;
+  // `is_parent_complete`: the parent's publisher has named its last packet, and the epoch follows that one.
+  JoinFlags(EpochJoin join, bool is_parent_complete)
+      : bits_(static_cast<uint8_t>(join) | (is_parent_complete ? kParentCompleteBit : 0U)) {}
+
+  EpochJoin get_join() const {
+    const auto join = static_cast<EpochJoin>(bits_ & ~kParentCompleteBit);
+    return join <= EpochJoin::kNewStream ? join : EpochJoin::kEstimated;
+  }
+  // True if the parent may have had further packets, which no gap reports and this epoch does not replace.
+  bool is_tail_unknown() const { return get_join() != EpochJoin::kExact && (bits_ & kParentCompleteBit) == 0; }
+  void merge(JoinFlags other) { bits_ |= other.bits_; }
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(bits_);
+  }
+
+ private:
+  static constexpr unsigned kParentCompleteBit = 4;
+
+  uint8_t bits_ = 0;
+};
+
 // What an epoch's publisher was to the feed. The values are stored. A role only rises, so copies merge by the maximum.
 enum class EpochRole : uint8_t {
   kUnknown = 0,  // Recorded by a release without roles.

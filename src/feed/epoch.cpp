@@ -82,6 +82,7 @@ void Epoch::discard_after_clock_setback(Instant now) {
 
 void Epoch::merge_info(Instant now, const EpochInfo& info) {
   discard_after_clock_setback(now);
+  info_.join_flags.merge(info.join_flags);
   const Sequence previous_end = info_.published_end;
   if (cut_end_ == kNoCut && info.heartbeat > info_.heartbeat &&
       get_slot(info.heartbeat) <= now + parameters_.delay + kMaxClockError) {

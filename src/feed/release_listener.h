@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/epoch_link.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "wire/media_key.h"
@@ -20,6 +21,8 @@ class ReleaseListener {
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
   // A packet that had arrived is dropped, because this thread ran `lateness` after its slot. A gap follows.
   virtual void on_late_packet(Duration /*lateness*/) {}
+  // Describes the change that on_epoch_changed reports next.
+  virtual void on_epoch_join(JoinFlags /*flags*/) {}
   // Not called for the first epoch of a subscription.
   virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;
   virtual void on_signal_changed(Instant now, bool has_signal) = 0;

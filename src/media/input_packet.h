@@ -39,6 +39,7 @@ struct InputPacket {
   // KeyframeMarker sets these two.
   bool starts_picture = false;
   size_t picture_tail_size = 0;  // The length of the payload up to its last part of a picture that began before it.
+  bool follows_encoder_switch = false;  // InputSwitcher sets it.
 };
 
 using InputPackets = std::vector<InputPacket>;

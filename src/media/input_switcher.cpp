@@ -164,7 +164,10 @@ bool InputSwitcher::finish_picture(Instant now, Instant switch_time, Duration ho
 void InputSwitcher::activate_input(size_t input_index, Instant keyframe_time, SwitchReason reason) {
   std::deque<InputPacket>& packets = inputs_[input_index].packets;
   while (!packets.front().is_keyframe || packets.front().arrival_time < keyframe_time) packets.pop_front();
-  if (std::exchange(active_index_, input_index) != input_index) switch_ = {input_index, reason};
+  if (std::exchange(active_index_, input_index) != input_index) {
+    switch_ = {input_index, reason};
+    packets.front().follows_encoder_switch = true;
+  }
   has_command_ &= input_index != preferred_index_;
   is_off_air_ = false;
 }

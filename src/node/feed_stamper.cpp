@@ -39,6 +39,7 @@ FeedStamper::FeedStamper(const Environment& environment, const PublisherOptions&
       epoch_(draw_epoch_id({}), options.first_sequence, environment.get_start_offset()) {
   publication_->are_timestamps_final = options.publication == nullptr;
   input_bucket_.refill(environment.start_time, kInitialParameters.bitrate, kMaxInputBurstBytes);
+  linker_.start_epoch(epoch_.get_id(), options.first_sequence);
   register_epoch(environment.start_time);
 }
 
@@ -60,7 +61,7 @@ void FeedStamper::set_parameters(const FeedParameters& parameters) {
 std::optional<LastPacket> FeedStamper::find_last_packet() const {
   if (epoch_.get_first_arrival_time() == kLongAgo) return {};
   return LastPacket{{epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_),
-                     fingerprint_.get_last_payload_hash()},
+                     fingerprint_.get_last_payload_hash(), true},
                     last_arrival_time_};
 }
 
@@ -85,6 +86,8 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
   input.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
   limit_time_ = input.arrival_time;
   has_overflow_ |= input.follows_overflow;
+  has_encoder_switch_ |= input.follows_encoder_switch;
+  if (std::exchange(has_rejection_, true)) input.rtp_step = 0;
   const Bytes payload = input.payload;
   // After a stall of this process, the input of many seconds is read at once.
   input_bucket_.refill(input.arrival_time, feed_.get_parameters().bitrate * kMaxBitrateFactor, kMaxInputBurstBytes);
@@ -96,6 +99,8 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
 
   input.follows_overflow =
       std::exchange(has_overflow_, false) && input.arrival_time > input_time_ + kMaxUnreportedOverflow;
+  input.follows_encoder_switch = std::exchange(has_encoder_switch_, false);
+  has_rejection_ = false;
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
   loop_detector_.add_fingerprint(input.arrival_time, input_fingerprint_);
@@ -137,7 +142,7 @@ bool FeedStamper::write_held_input(Instant now, const PublisherInput& input, boo
   write_paced_input(now);
   PublisherInput held = input;
   held.arrival_time = std::max(limit_time_, std::min(input.arrival_time, now));
-  if (ahead_times_.size() < count_paced() || has_overflow_ || is_before_grant(held.arrival_time) ||
+  if (ahead_times_.size() < count_paced() || has_overflow_ || has_rejection_ || is_before_grant(held.arrival_time) ||
       !check_input_limits(held, get_written_held_count()))
     return false;
   if (pacer_) held.arrival_time = pacer_->get_due_time(held.arrival_time);
@@ -151,8 +156,10 @@ bool FeedStamper::write_ahead(Instant now, const PublisherInput& input, bool is_
     return false;
   const Sequence sequence = epoch_.get_published_end() + ahead_times_.size();
   ahead_times_.push_back(std::max(input.arrival_time, ahead_times_.empty() ? last_arrival_time_ : ahead_times_.back()));
-  options_.on_write_ahead({epoch_.get_id(), sequence, epoch_.get_timestamp(ahead_times_.back()), input.is_keyframe},
-                          input.payload, is_keyframe_final);
+  link_packet(sequence, ahead_times_.back(), input);
+  options_.on_write_ahead(
+      {epoch_.get_id(), sequence, epoch_.get_timestamp(ahead_times_.back()), input.is_keyframe, input.rtp_step},
+      input.payload, is_keyframe_final);
   return true;
 }
 
@@ -171,7 +178,7 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
   }
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
     epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
-  const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe);
+  const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe, input.rtp_step);
   // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
   const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
   if (key != nullptr && last_arrival_time_ >= live_start_time_) {
@@ -181,8 +188,14 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
   stamped_fingerprint_ = fingerprint;
   if (input.is_content)
     checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
+  link_packet(header.sequence, last_arrival_time_, input);
   if (options_.on_published) options_.on_published(now, header, input.payload);
   return header;
+}
+
+void FeedStamper::link_packet(Sequence sequence, Instant arrival_time, const PublisherInput& input) {
+  if (arrival_time < live_start_time_) linker_.skip_packets(sequence + 1);
+  linker_.add_packet(sequence, input.follows_encoder_switch);
 }
 
 void FeedStamper::stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
@@ -199,9 +212,12 @@ void FeedStamper::stamp_history(Instant now, const InputHistory& history, const 
   update_feed(now);
 }
 
-void FeedStamper::stamp_after_predecessor(Instant now, const InputHistory& history, const BoundaryPayload& last) {
-  const auto first =
-      std::max(find_handover_start(history, last), history.find_after(std::min(last_arrival_time_, now - get_delay())));
+InputHistory::Iterator FeedStamper::find_first_usable(Instant now, const InputHistory& history) const {
+  return history.find_after(std::min(last_arrival_time_, now - get_delay()));
+}
+
+void FeedStamper::stamp_after_predecessor(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
+                                          const BoundaryPayload& last) {
   live_start_time_ = last.time - kMaxBackdating;
   const Instant first_time = first != history.end() ? first->arrival_time - 1ns : last.time;
   stamp_history(now, history, first, std::max(first_time, live_start_time_), true);
@@ -216,13 +232,14 @@ std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const B
   if (last == nullptr) return {};
   const PacketHeader header = last->get_header();
   epoch.truncate({epoch_.get_id(), header.sequence + 1, header.timestamp + 1ns});
-  return LastPacket{{header.epoch, header.sequence + 1, header.timestamp},
+  return LastPacket{{header.epoch, header.sequence + 1, header.timestamp, {}, true},
                     Instant{header.timestamp.time_since_epoch() - epoch_.get_clock_offset()}};
 }
 
 void FeedStamper::update_feed(Instant now) {
   for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
   new_packets_.clear();
+  epoch_.set_join_flags(linker_.get_join_flags());
   epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
 }
 
@@ -233,18 +250,24 @@ EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
 }
 
 void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
-                              const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut) {
+                              std::optional<EpochJoin> join, const std::optional<EpochCut>& cut,
+                              const std::optional<EpochCut>& inherited_cut) {
   if (!feed_.get_epochs().empty()) epoch_limiter_.add_change(now);
   previous_epoch_ = epoch_.get_id();
   first_packet_.reset();
   ahead_times_.clear();
   drain_request_time_ = kLongAgo;
+  const Duration clock_step = clock_offset - epoch_.get_clock_offset();
   epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut, inherited_cut};
+  if (join) {
+    linker_.continue_epoch(epoch_.get_id(), options_.first_sequence, clock_step, *join);
+  } else {
+    linker_.start_epoch(epoch_.get_id(), options_.first_sequence);
+  }
   register_epoch(now);
 }
 
 void FeedStamper::register_epoch(Instant now) {
-  publication_->epochs.try_emplace(epoch_.get_id());
   publication_->stamped_epoch = {epoch_.get_id(), epoch_.get_clock_offset(), input_run_};
   update_feed(now);
   reset_checkpoints(std::max(last_arrival_time_, environment_.start_time), stamped_fingerprint_);
@@ -259,7 +282,7 @@ void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequenc
   ++input_run_;
   pacer_.reset();
   feed_ = Feed(options_.feed, feed_.get_parameters());
-  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), cut, inherited_cut);
+  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), std::nullopt, cut, inherited_cut);
   reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
   previous_epoch_.reset();
 }
@@ -316,7 +339,7 @@ EpochCut FeedStamper::cut_epoch(Instant now, Duration step) {
 bool FeedStamper::skip_rtp_sequences(Instant now, uint16_t count) {
   if (!can_end_epoch(now) || !drain_ahead_packets(now)) return false;
   start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end() + count), epoch_.get_clock_offset(),
-              cut_epoch(now, 0s));
+              EpochJoin::kExact, cut_epoch(now, 0s));
   return true;
 }
 
@@ -334,7 +357,7 @@ void FeedStamper::step_clock(Instant now, Duration step) {
     feed_ = Feed(options_.feed, feed_.get_parameters());
   }
   start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step,
-              cut);
+              EpochJoin::kExact, cut);
 }
 
 // The heartbeats since the last packet have claimed that the encoder was silent, and no sequence number is left for a
@@ -352,12 +375,20 @@ void FeedStamper::end_epoch_at_overflow(Instant now, Instant resume_time) {
                      .timestamp = epoch_.get_timestamp(last_arrival_time_),
                      .successor_start = epoch_.get_timestamp(resume_time - 1ns),
                      .takeover_time = epoch_.get_timestamp(now)};
-  start_epoch(now, get_rtp_sequence(cut.epoch, cut.end), epoch_.get_clock_offset(), cut);
+  start_epoch(now, get_rtp_sequence(cut.epoch, cut.end), epoch_.get_clock_offset(), EpochJoin::kNewStream, cut);
 }
 
 void FeedStamper::discard_superseded_packets(Instant time) {
   if (time <= live_start_time_) return;
   live_start_time_ = time;
+  const PacketRing& ring = feed_.find_epoch(epoch_.get_id())->get_ring();
+  if (last_arrival_time_ < time) {
+    linker_.skip_packets(epoch_.get_published_end());
+  } else if (const Packet* const last = ring.find_last_before(epoch_.get_timestamp(time))) {
+    linker_.skip_packets(last->get_header().sequence + 1);
+  } else if (epoch_.get_first_arrival_time() < time) {
+    linker_.skip_packets(ring.get_span().begin);  // Those around `time` have expired.
+  }
   for (const auto& epoch : feed_.get_epochs()) epoch->discard_before(to_timestamp(*epoch, time));
 }
 

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "base/token_bucket.h"
 #include "node/epoch_limiter.h"
+#include "node/epoch_linker.h"
 #include "node/handover.h"
 #include "node/input_pacer.h"
 #include "node/publish_messages.h"
@@ -36,6 +37,7 @@ class FeedStamper {
   // Packets that arrived earlier do not air.
   Instant get_live_start_time() const { return live_start_time_; }
   PublicationState& get_publication() { return *publication_; }
+  EpochLinker& get_linker() { return linker_; }
 
   // Checks the limits in publish_messages.h, and makes the arrival time monotonic. Returns the fingerprint after
   // `input`. Only an overflow that is long enough to end an epoch leaves `input.follows_overflow` set.
@@ -54,8 +56,11 @@ class FeedStamper {
   // Stamps input that has waited. `start_time` is a lower bound for its timestamps.
   void stamp_history(Instant now, const InputHistory& history, const InputHistory::Iterator& first, Instant start_time,
                      bool is_on_air);
-  // Stamps the entries of `history` that follow `last`, the predecessor's last payload, in the empty current epoch.
-  void stamp_after_predecessor(Instant now, const InputHistory& history, const BoundaryPayload& last);
+  // The first entry of `history` that can still air, or that no epoch has.
+  InputHistory::Iterator find_first_usable(Instant now, const InputHistory& history) const;
+  // Stamps `history` from `first` on in the empty current epoch. `last` is the predecessor's last payload.
+  void stamp_after_predecessor(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
+                               const BoundaryPayload& last);
   // Ends the current epoch on the live path before `first`, a successor's first payload. Later input is only saved.
   // Returns its last packet, or nothing if it holds none before `first`.
   std::optional<LastPacket> end_before_successor(Instant now, const BoundaryPayload& first);
@@ -90,8 +95,11 @@ class FeedStamper {
   // False until the packets that were written ahead are stamped. No more are written meanwhile.
   bool drain_ahead_packets(Instant now);
   EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
+  // `join` is empty if the epoch does not continue the current one's input.
   void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
-                   const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut = {});
+                   std::optional<EpochJoin> join, const std::optional<EpochCut>& cut,
+                   const std::optional<EpochCut>& inherited_cut = {});
+  void link_packet(Sequence sequence, Instant arrival_time, const PublisherInput& input);
   void register_epoch(Instant now);
   void reset_checkpoints(Instant time, uint64_t fingerprint);
   // `max_epoch_count` includes the next epoch.
@@ -107,6 +115,7 @@ class FeedStamper {
   const std::shared_ptr<PublicationState> publication_;
   Feed feed_;
   SourceEpoch epoch_;
+  EpochLinker linker_{*publication_};
   uint64_t input_run_ = 0;  // As in StampedEpoch.
   std::optional<EpochId> previous_epoch_;
   EpochLimiter epoch_limiter_;
@@ -123,9 +132,11 @@ class FeedStamper {
   bool has_parameters_ = false;
 
   TokenBucket input_bucket_;
-  Instant limit_time_ = kLongAgo;  // Of the last packet, admitted or not.
-  Instant input_time_ = kLongAgo;  // Of the last packet, stamped or not.
-  bool has_overflow_ = false;      // Since that packet.
+  Instant limit_time_ = kLongAgo;    // Of the last packet, admitted or not.
+  Instant input_time_ = kLongAgo;    // Of the last packet, stamped or not.
+  bool has_overflow_ = false;        // Since that packet.
+  bool has_rejection_ = false;       // The same.
+  bool has_encoder_switch_ = false;  // The same.
   StreamFingerprint fingerprint_;
   LoopDetector loop_detector_;
   uint64_t input_fingerprint_ = 0;

@@ -32,6 +32,8 @@ InputHistory::Entry::Entry(Instant now, const PublisherInput& input, uint64_t in
       is_keyframe(input.is_keyframe),
       is_content(input.is_content),
       follows_overflow(input.follows_overflow),
+      follows_encoder_switch(input.follows_encoder_switch),
+      rtp_step(input.rtp_step),
       fingerprint(input_fingerprint) {}
 
 void InputHistory::add_packet(Instant now, const PublisherInput& input, uint64_t fingerprint) {

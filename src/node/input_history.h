@@ -20,6 +20,8 @@ struct PublisherInput {
   bool is_keyframe = false;
   bool is_content = true;         // False while the encoder sends only stuffing or damaged packets.
   bool follows_overflow = false;  // This host dropped input directly before it, because a receive buffer was full.
+  bool follows_encoder_switch = false;
+  uint8_t rtp_step = 0;  // As in PacketHeader.
 };
 
 // The result is the same on every host.
@@ -48,10 +50,14 @@ class InputHistory {
     bool is_keyframe = false;
     bool is_content = false;
     bool follows_overflow = false;
+    bool follows_encoder_switch = false;
+    uint8_t rtp_step = 0;
     uint64_t fingerprint = 0;
 
     Entry(Instant now, const PublisherInput& input, uint64_t input_fingerprint);
-    PublisherInput get_input() const { return {arrival_time, payload, is_keyframe, is_content, follows_overflow}; }
+    PublisherInput get_input() const {
+      return {arrival_time, payload, is_keyframe, is_content, follows_overflow, follows_encoder_switch, rtp_step};
+    }
   };
   using Iterator = std::deque<Entry>::const_iterator;
 

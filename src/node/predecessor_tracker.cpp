@@ -10,6 +10,10 @@ namespace {
 // A publisher that fails has announced, and not sent, the packets of at most this long.
 constexpr Duration kMaxUnsentInput = 200ms;
 
+bool is_much_later(const std::optional<LastPacket>& announced, const std::optional<PredecessorEnd>& known) {
+  return announced && (!known || announced->position.timestamp > known->timestamp + kMaxUnsentInput);
+}
+
 }  // namespace
 
 std::optional<LastPacket> PredecessorTracker::find_last_packet() const {
@@ -22,16 +26,36 @@ std::optional<LastPacket> PredecessorTracker::find_last_packet() const {
   return newest;
 }
 
+std::optional<LastPacket> PredecessorTracker::find_newest_packet() const {
+  const std::optional<LastPacket> last = find_last_packet();
+  return !last || (followed_ && followed_->position.is_after(last->position)) ? followed_ : last;
+}
+
+std::optional<PredecessorEnd> PredecessorTracker::find_spooled_end() const {
+  const std::optional<SpoolHistory>& spool = publication_.spool_history;
+  if (!spool || !spool->last_position) return {};
+  return PredecessorEnd{spool->last_position->epoch, spool->last_position->end, spool->last_timestamp};
+}
+
 std::optional<uint16_t> PredecessorTracker::find_next_rtp_sequence() const {
   const std::optional<LastPacket> last = find_last_packet();
   std::optional<PredecessorEnd> end = last ? std::optional(last->position) : std::nullopt;
   // If the nodes that had the last packets have failed, the numbers skip some, and use none twice.
   for (const auto& session : sessions_) {
     const std::optional<PublishReply> reply = session->get_reply();
-    if (reply && reply->estimated_end && (!end || reply->estimated_end->timestamp > end->timestamp + kMaxUnsentInput))
-      end = reply->estimated_end;
+    if (!reply || !is_much_later(reply->announced_end, end)) continue;
+    end = reply->announced_end->position;
+    end->end += reply->max_unannounced_count;
   }
+  if (!end) end = find_spooled_end();
   return end ? std::optional(get_rtp_sequence(end->epoch, end->end)) : std::nullopt;
+}
+
+bool PredecessorTracker::is_on_air() const {
+  return std::ranges::any_of(sessions_, [](const auto& session) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    return reply && reply->verdict.reason == "feed_in_use";
+  });
 }
 
 bool PredecessorTracker::is_stopping() const {
@@ -46,8 +70,7 @@ bool PredecessorTracker::has_later_end(const PublishReply& reply) const {
 }
 
 BoundaryPayload PredecessorTracker::get_boundary(Instant announced_time) const {
-  std::optional<LastPacket> last = find_last_packet();
-  if (!last || (followed_ && followed_->position.is_after(last->position))) last = followed_;
+  const std::optional<LastPacket> last = find_newest_packet();
   // Much later packets than these ingests have received have aired through another one.
   if (!last || last->time < announced_time - kMaxUnsentInput) return {announced_time};
   BoundaryPayload boundary{last->time, last->position.payload_hash};
@@ -58,6 +81,23 @@ BoundaryPayload PredecessorTracker::get_boundary(Instant announced_time) const {
       boundary.loop_period = reply->predecessor_loop_status.min_period;
   }
   return boundary;
+}
+
+Handover PredecessorTracker::estimate_handover(Instant first_time, Duration clock_offset) const {
+  std::optional<LastPacket> last = find_newest_packet();
+  for (const auto& session : sessions_) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    if (reply && is_much_later(reply->announced_end, last ? std::optional(last->position) : std::nullopt))
+      last = reply->announced_end;
+  }
+  if (const std::optional<PredecessorEnd> spooled = last ? std::nullopt : find_spooled_end())
+    last = {*spooled, Instant{spooled->timestamp.time_since_epoch() - clock_offset}};
+  if (!last) return {};
+  const PredecessorEnd& end = last->position;
+  return {.parent = StreamPosition{end.epoch, end.end},
+          .clock_offset = WallTime{last->time.time_since_epoch() + clock_offset} - end.timestamp,
+          .join = first_time > last->time + kMaxInputLag ? EpochJoin::kNewStream : EpochJoin::kEstimated,
+          .is_parent_complete = end.is_final};
 }
 
 uint64_t PredecessorTracker::count_drained_packets() const {

@@ -1,10 +1,11 @@
-// What a publisher's ingests report of the publisher that aired the feed before it.
+// What a publisher's ingests and its spool report of the publisher that aired the feed before it.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "node/epoch_linker.h"
 #include "node/handover.h"
 #include "node/publisher_session.h"
 
@@ -12,12 +13,16 @@ namespace feedrelay {
 
 class PredecessorTracker {
  public:
-  // `sessions` outlives the tracker.
-  explicit PredecessorTracker(const std::vector<std::unique_ptr<PublisherSession>>& sessions) : sessions_(sessions) {}
+  // The arguments outlive the tracker.
+  PredecessorTracker(const std::vector<std::unique_ptr<PublisherSession>>& sessions,
+                     const PublicationState& publication)
+      : sessions_(sessions), publication_(publication) {}
 
   // The last packet that any ingest has from another publisher.
   std::optional<LastPacket> find_last_packet() const;
   std::optional<uint16_t> find_next_rtp_sequence() const;
+  // True if an ingest keeps this publisher out because it hears that one.
+  bool is_on_air() const;
   // As Publisher::is_predecessor_stopping.
   bool is_stopping() const;
 
@@ -27,6 +32,9 @@ class PredecessorTracker {
   bool has_later_end(const PublishReply& reply) const;
   // The payload after which the input airs. `announced_time` is that of the last packet that the predecessor has named.
   BoundaryPayload get_boundary(Instant announced_time) const;
+  // After the predecessor's last known packet, without a comparison of the payloads. No input that airs has arrived
+  // before `first_time`. `clock_offset` is the publisher's timestamps minus the monotonic clock.
+  Handover estimate_handover(Instant first_time, Duration clock_offset) const;
   // How many packets after the one that is followed the predecessor has repaired since.
   uint64_t count_drained_packets() const;
   void skip_packets(uint64_t count) {
@@ -34,7 +42,13 @@ class PredecessorTracker {
   }
 
  private:
+  // As find_last_packet, or the one that is followed if that is later.
+  std::optional<LastPacket> find_newest_packet() const;
+  // It counts only if no ingest knows a predecessor: the spool has what was stamped, and they have what has aired.
+  std::optional<PredecessorEnd> find_spooled_end() const;
+
   const std::vector<std::unique_ptr<PublisherSession>>& sessions_;
+  const PublicationState& publication_;
   std::optional<LastPacket> followed_;
 };
 

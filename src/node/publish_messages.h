@@ -73,6 +73,33 @@ struct FirstPacket {
   }
 };
 
+// Where the packets end that an ingest has received from another publisher of the feed.
+struct PredecessorEnd {
+  EpochId epoch{};
+  Sequence end = 0;
+  WallTime timestamp;                    // Of the packet before `end`.
+  std::optional<uint64_t> payload_hash;  // Of the same packet.
+  bool is_final = false;                 // That publisher has said that no packet follows.
+
+  bool is_after(const PredecessorEnd& other) const {
+    return epoch == other.epoch ? end > other.end : timestamp > other.timestamp;
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(epoch, end, timestamp, payload_hash, is_final);
+  }
+};
+
+struct LastPacket {
+  PredecessorEnd position;
+  Instant time;  // Of its arrival at the publisher.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(position, time);
+  }
+};
+
 struct ActivePublisher {
   Term term;
   EpochId epoch{};
@@ -83,12 +110,13 @@ struct ActivePublisher {
   Instant content_time = kLongAgo;
   Duration round_trip{};
   bool is_takeover = false;
-  bool is_finished = false;
+  std::optional<LastPacket> final_packet;
   std::optional<FirstPacket> first_packet;
   std::optional<EpochCut> cut;
   LoopStatus loop_status;
   bool is_stopping = false;
 
+  bool is_finished() const { return final_packet.has_value(); }
   bool is_newer_than(const ActivePublisher& other) const {
     return term.publisher_id == other.term.publisher_id ? request_time > other.request_time : term.outranks(other.term);
   }
@@ -96,12 +124,13 @@ struct ActivePublisher {
     heard_time = to_local_time(heard_time, send_time, receive_time);
     content_time = to_local_time(content_time, send_time, receive_time);
     if (first_packet) first_packet->time = to_local_time(first_packet->time, send_time, receive_time);
+    if (final_packet) final_packet->time = to_local_time(final_packet->time, send_time, receive_time);
     for (Checkpoint& checkpoint : checkpoints)
       checkpoint.time = to_local_time(checkpoint.time, send_time, receive_time);
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, is_finished,
+    visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, final_packet,
           first_packet, loop_status, is_stopping);
     if (is_takeover) visit(cut);
   }
@@ -127,32 +156,6 @@ struct PublisherView {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(has_standby, active, missing_time, is_reserved);
-  }
-};
-
-// Where the packets end that an ingest has received from another publisher of the feed.
-struct PredecessorEnd {
-  EpochId epoch{};
-  Sequence end = 0;
-  WallTime timestamp;                    // Of the packet before `end`.
-  std::optional<uint64_t> payload_hash;  // Of the same packet.
-
-  bool is_after(const PredecessorEnd& other) const {
-    return epoch == other.epoch ? end > other.end : timestamp > other.timestamp;
-  }
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(epoch, end, timestamp, payload_hash);
-  }
-};
-
-struct LastPacket {
-  PredecessorEnd position;
-  Instant time;  // Of its arrival at the publisher.
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(position, time);
   }
 };
 
@@ -264,15 +267,17 @@ struct PublishReply {
   bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
   std::optional<ProbeResult> probe_result;    // In an acceptance.
-  // An upper estimate of the predecessor's end from its last checkpoint, whose timestamp it has.
-  std::optional<PredecessorEnd> estimated_end;
+  // The predecessor's last checkpoint, until the publisher has named its own first packet.
+  std::optional<LastPacket> announced_end;
+  uint64_t max_unannounced_count = 0;  // An upper estimate of the packets that have followed it.
   LoopStatus predecessor_loop_status;  // The last one that the publisher of `predecessor` has sent.
   bool has_gateway = false;  // For a standby: a gateway has sent a report of the feed within the standby timeout.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, estimated_end);
+          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, announced_end);
+    if (announced_end) visit(max_unannounced_count);
     if (predecessor) visit(predecessor_loop_status);
     visit(has_gateway);
   }

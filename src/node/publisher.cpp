@@ -183,6 +183,7 @@ class Publisher::State final : public FeedProvider {
     ptrdiff_t first_index = 0;  // Into `history_`.
     Instant start_time;
     const char* reason = "";
+    Handover handover;
   };
 
   Feed* open_feed(Instant /*now*/, const std::string& name) override {
@@ -276,6 +277,7 @@ class Publisher::State final : public FeedProvider {
     } else {
       return;
     }
+    linker_.set_term(request_.term);
     send_request();
   }
 
@@ -368,9 +370,17 @@ class Publisher::State final : public FeedProvider {
       if (!has_overlap) stamper_.stamp_remaining_input(now, history_);
       announce_epoch();
     }
-    if (!awaits_handover_) copy_detector_.reset();
+    if (!awaits_handover_) {
+      copy_detector_.reset();
+      const Instant first_time = stamper_.get_epoch().get_first_arrival_time();
+      linker_.set_handover(estimate_handover(first_time != kLongAgo ? first_time : now));
+    }
     is_accepted_ = true;
     request_.confirmation_time = air_start_time_ = now;
+  }
+
+  Handover estimate_handover(Instant first_time) const {
+    return predecessor_.estimate_handover(first_time, stamper_.get_epoch().get_clock_offset());
   }
 
   bool has_run_beside_predecessor() const {
@@ -401,7 +411,16 @@ class Publisher::State final : public FeedProvider {
 
   void complete_handover(Instant now) {
     awaits_handover_ = false;
-    stamper_.stamp_after_predecessor(now, history_, get_predecessor_payload());
+    const BoundaryPayload last = get_predecessor_payload();
+    const auto start = find_handover_start(history_, last);
+    const auto first = std::max(start, stamper_.find_first_usable(now, history_));
+    Handover handover = estimate_handover(first != history_.end() ? first->arrival_time : now);
+    if (first == start && start != history_.begin() && !last.loop_period && count_copies(history_, last) == 1) {
+      handover.join = EpochJoin::kExact;
+      handover.clock_offset += (start - 1)->arrival_time - last.time;
+    }
+    linker_.set_handover(handover);
+    stamper_.stamp_after_predecessor(now, history_, first, last);
     tentative_.discard_waiting_input();
     copy_detector_.reset();
   }
@@ -426,6 +445,7 @@ class Publisher::State final : public FeedProvider {
     awaits_numbering_ = false;
     first_rtp_sequence_ = predecessor_.find_next_rtp_sequence();
     if (first_rtp_sequence_) stamper_.restart_epoch(now, first_rtp_sequence_);
+    if (predecessor_.is_on_air()) linker_.raise_role(EpochRole::kRefused);
     stamper_.stamp_remaining_input(now, history_);
     tentative_.discard_waiting_input();
   }
@@ -477,9 +497,11 @@ class Publisher::State final : public FeedProvider {
   // A standby that reaches no ingest saves its input in an epoch that never airs, in case the active publisher fails.
   void review_recording(Instant now) {
     const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay());
+    if (needs_recording && standby_->has_same_stream()) linker_.mark_same_stream();
     if (std::exchange(is_recording_, needs_recording) == needs_recording) return;
     if (!needs_recording) return stamper_.replace_epoch(now);
     spdlog::warn("the standby of feed {} hears of no active publisher, so it records its input", options_.feed);
+    linker_.raise_role(EpochRole::kStandby);
     const auto first = history_.find_after(stamper_.get_last_arrival_time());
     if (first != history_.end()) stamper_.stamp_history(now, history_, first, first->arrival_time, false);
   }
@@ -500,6 +522,7 @@ class Publisher::State final : public FeedProvider {
       spdlog::warn("another publisher has taken over feed {}; this one is now its standby", options_.feed);
       leave_air();
     }
+    linker_.raise_role(EpochRole::kStandby);
     stamper_.replace_epoch(now);
   }
 
@@ -514,8 +537,19 @@ class Publisher::State final : public FeedProvider {
     return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : predecessor_.find_next_rtp_sequence();
   }
 
+  Handover describe_takeover(const Takeover& takeover) const {
+    const std::optional<EpochCut>& cut = takeover.cut;
+    if (!cut) return estimate_handover(takeover.start_time);
+    const Instant cut_time = cut->is_seamless ? takeover.start_time : takeover.checkpoint.time;
+    return {.parent = StreamPosition{cut->epoch, cut->end},
+            .clock_offset = stamper_.get_epoch().get_timestamp(cut_time) - takeover.checkpoint.timestamp,
+            .join = takeover.join,
+            .is_parent_complete = takeover.is_parent_complete};
+  }
+
   void claim_feed(Instant now, const Takeover& takeover) {
-    claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason};
+    claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason,
+              describe_takeover(takeover)};
     claim_time_ = now;
     is_recording_ = false;
     request_.is_takeover = true;
@@ -548,6 +582,8 @@ class Publisher::State final : public FeedProvider {
     AirTime& air_time = publication.epochs[claimed_epoch].air_time;
     air_time.set_cut(cut);
     air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
+    linker_.set_term(request_.term);
+    linker_.set_handover(claim.handover);
     stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time, true);
     // Overflows in the history have started further epochs.
     for (const auto& later : feed_.get_epochs()) {
@@ -609,6 +645,7 @@ class Publisher::State final : public FeedProvider {
     }
     if (refusal) {
       if (awaits_numbering_) start_numbering(now);
+      if (refusal->reason == "feed_in_use" && !is_accepted_) linker_.raise_role(EpochRole::kRefused);
       report_verdict(now, *refusal);
       if (refusal->is_final_refusal()) close();
     } else if (acceptance) {
@@ -644,6 +681,7 @@ class Publisher::State final : public FeedProvider {
   Random random_;
   FeedStamper stamper_;
   Feed& feed_ = stamper_.get_feed();
+  EpochLinker& linker_ = stamper_.get_linker();
 
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
   std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
@@ -674,7 +712,7 @@ class Publisher::State final : public FeedProvider {
   Endpoint endpoint_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<PublisherSession>> sessions_;
-  PredecessorTracker predecessor_{sessions_};
+  PredecessorTracker predecessor_{sessions_, stamper_.get_publication()};
 };
 
 Publisher::Publisher(const Environment& environment, PublisherOptions options)

@@ -61,6 +61,8 @@ class PublisherGate::Session final : public ConnectionHandler {
   Instant drain_end_time;
 
   bool is_finished() const { return request.final_packet || link->get_condition() == LinkCondition::kDraining; }
+  // The local time of the request's final packet.
+  Instant get_final_time() const { return to_local_time(request.final_packet->time, request.send_time, receive_time_); }
   void permit_epochs() { link->set_permitted_epoch(request.epoch, request.previous_epoch, request.earlier_epochs); }
 
  private:
@@ -73,6 +75,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       new_request.earlier_epochs = request.earlier_epochs;
     }
     request = std::move(new_request);
+    receive_time_ = now;
     permit_epochs();
   }
 
@@ -121,14 +124,13 @@ class PublisherGate::Session final : public ConnectionHandler {
     // A request that was overtaken must not undo a takeover, or repeat one that was given up.
     if (new_request->send_time < request_time_) return;
     request_time_ = new_request->send_time;
-    if (new_request->final_packet)
-      new_request->final_packet->time = to_local_time(new_request->final_packet->time, new_request->send_time, now);
     const bool has_left_term = request.term.number > 0 && new_request->term.publisher_id != request.term.publisher_id;
     if (link && (new_request->is_standby || has_left_term)) return close();
     if (link) {
       update_request(now, *new_request);
     } else {
       request = *new_request;
+      receive_time_ = now;
     }
     const bool was_accepted = link.has_value();
     PublishReply reply{.verdict = link ? Verdict{} : gate_.decide(now, *this, request),
@@ -148,8 +150,8 @@ class PublisherGate::Session final : public ConnectionHandler {
           request.needs_numbering && (gate_.query_last_packet(now, *this) || gate_.is_awaiting_redial(now, *this));
       if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
         reply.predecessor = gate_.find_predecessor(request);
-      if (request.needs_numbering)
-        reply.estimated_end = gate_.views_.get_succession(request.feed).estimate_predecessor_end(request);
+      if (request.needs_numbering || !request.first_packet)
+        gate_.views_.get_succession(request.feed).describe_predecessor(request, reply);
       if (reply.predecessor)
         reply.predecessor_loop_status =
             gate_.views_.get_succession(request.feed).get_loop_status(reply.predecessor->position.epoch);
@@ -166,7 +168,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
       if (request.term.number > 0 && new_request->feed == request.feed && !is_draining) {
         gate_.views_.record_active(now, *new_request, acceptance_time);
-        if (request.final_packet) gate_.last_packets_[request.feed] = *request.final_packet;
+        if (request.final_packet)
+          gate_.last_packets_[request.feed] = {request.final_packet->position, get_final_time()};
       }
       // A replaced publisher that goes on running is no longer the feed's source, and has not ended it either.
       if (request.term.number > 0 && new_request->feed == request.feed &&
@@ -205,6 +208,7 @@ class PublisherGate::Session final : public ConnectionHandler {
   EpochLimiter epoch_limiter_;
   std::optional<PredecessorIndex> predecessor_index_;
   Instant request_time_ = kLongAgo;
+  Instant receive_time_;  // Of `request`.
 };
 
 PublisherGate::PublisherGate(std::string venue, std::function<void(const LinkReceiver*)> on_change,
@@ -252,24 +256,36 @@ void PublisherGate::receive_report(Instant now, const std::string& gateway, cons
     const auto query = queries_.find(report.feed);
     if (!report.needs_last_packet || query == queries_.end()) return;
     query->second.answered_gateways.insert(gateway);
-    if (!report.last_packet) return;
-    const LastPacket reported{report.last_packet->position, to_local_time(report.last_packet->time, now, now)};
-    LastPacket& last = last_packets_.try_emplace(report.feed, reported).first->second;
-    if (reported.position.epoch == last.position.epoch ? reported.position.end > last.position.end
-                                                       : reported.time > last.time)
-      last = reported;
+    if (report.last_packet)
+      merge_last_packet(report.feed, {report.last_packet->position, to_local_time(report.last_packet->time, now, now)});
     return;
+  }
+  const std::optional<ActivePublisher>& active = report.view.active;
+  // A successor here may have no ingest in common with that publisher.
+  if (active && active->final_packet) {
+    const LastPacket& last = *active->final_packet;
+    merge_last_packet(report.feed, {last.position, to_local_time(last.time, report.send_time, now)});
   }
   // A query is on behalf of a successor, and its view may still have the predecessor.
   if (report.needs_last_packet) return;
   Session* const incumbent = find_publisher(report.feed);
-  const std::optional<ActivePublisher>& active = report.view.active;
-  if (incumbent == nullptr || !active || active->is_finished ||
+  if (incumbent == nullptr || !active || active->is_finished() ||
       incumbent->request.is_from(active->term, active->epoch) || !active->term.outranks(incumbent->request.term)) {
     return;
   }
   if (incumbent->request.final_packet && !active->is_takeover) return start_draining(now, *incumbent);
   incumbent->close();
+}
+
+void PublisherGate::merge_last_packet(const std::string& feed, const LastPacket& reported) {
+  LastPacket& last = last_packets_.try_emplace(feed, reported).first->second;
+  if (reported.position.epoch != last.position.epoch ? reported.time > last.time
+                                                     : reported.position.end > last.position.end) {
+    last = reported;
+  } else if (reported.position.is_final && !last.position.is_after(reported.position) &&
+             reported.position.epoch == last.position.epoch) {
+    last.position = reported.position;
+  }
 }
 
 bool PublisherGate::is_near_predecessor_end(const PublishRequest& request) {
@@ -283,7 +299,7 @@ bool PublisherGate::query_last_packet(Instant now, const Session& session) {
   const bool is_near_end = is_near_predecessor_end(request);
   // A few more packets may have aired, unless their publisher has named its last one. A standby has the coverage.
   const std::optional<ActivePublisher> active = views_.get_view(now, feed).active;
-  if (is_near_end && (request.is_standby || request.is_claim || (active && active->is_finished))) return false;
+  if (is_near_end && (request.is_standby || request.is_claim || (active && active->is_finished()))) return false;
   const PacketQuery& query = queries_.try_emplace(feed, PacketQuery{now}).first->second;
   const NodeConfig* const self = config_->find_node(views_.get_ingest_name());
   const auto is_unanswered = [&](const NodeConfig& node) {
@@ -332,7 +348,7 @@ bool PublisherGate::must_stand_by(Instant now, const Session& session) const {
     return !active->is_takeover && request.replaced_epoch != active->epoch &&
            silence < get_standby_timeout(config_->delay);
   }
-  const bool is_paired = view.has_standby || request.is_takeover || (active->is_takeover && !active->is_finished);
+  const bool is_paired = view.has_standby || request.is_takeover || (active->is_takeover && !active->is_finished());
   if (!is_paired) return false;
   // Only a standby can continue where a failed publisher ended, so a restarted one must not take the feed from it.
   if (active->term.outranks(request.term)) return true;
@@ -357,7 +373,7 @@ std::optional<Verdict> PublisherGate::check_rivals(Instant now, const Session& s
       return verdict;
   }
   const std::optional<ActivePublisher> active = views_.get_view(now, request.feed).active;
-  if (!active || active->is_finished) return {};
+  if (!active || active->is_finished()) return {};
   const auto departure = departures_.find(request.feed);
   if (departure != departures_.end() && departure->second.is_orderly &&
       active->heard_time < departure->second.time + kInFlightAllowance)
@@ -376,13 +392,13 @@ void PublisherGate::remove_standby(const Session& session) {
 bool PublisherGate::may_drain(Instant now, const Session& session) const {
   const PublishRequest& request = session.request;
   if (!request.final_packet || request.is_standby || request.term.number == 0 ||
-      now >= request.final_packet->time + config_->delay)
+      now >= session.get_final_time() + config_->delay)
     return false;
   if (request.is_replaced || session.successor_start) return request.is_replaced;
   const Session* successor = find_publisher(request.feed);
   return successor != nullptr && !successor->request.is_takeover &&
          !request.is_from(successor->request.term, successor->request.epoch) &&
-         request.final_packet->time < successor->acceptance_time + kInFlightAllowance;
+         session.get_final_time() < successor->acceptance_time + kInFlightAllowance;
 }
 
 // The feed's scheduler has only the successor's link.

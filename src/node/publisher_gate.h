@@ -57,6 +57,8 @@ class PublisherGate {
   // Returns true while the answers are worth waiting for.
   bool query_last_packet(Instant now, const Session& session);
   bool is_publisher_heard(Instant now, const std::string& feed_name, const std::vector<FeedStatus>& feeds) const;
+  // `reported` is from another node.
+  void merge_last_packet(const std::string& feed, const LastPacket& reported);
   void record_last_packet(Instant now, const Session& session, const PacketHeader& header);
   Session* find_publisher(const std::string& feed) const;
   void receive_media(Instant now, Session& session, size_t path_index, std::span<const Packet* const> packets);

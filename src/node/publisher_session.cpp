@@ -67,8 +67,9 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
     }
     reply->view.convert_times(reply->send_time, now);
     // The request's transit makes these early by about as much as the other publisher's has made them late.
-    if (std::optional<LastPacket>& last = reply->predecessor)
-      last->time = to_local_time(last->time, reply->send_time, reply->request_time);
+    for (std::optional<LastPacket>* last : {&reply->predecessor, &reply->announced_end}) {
+      if (*last) (*last)->time = to_local_time((*last)->time, reply->send_time, reply->request_time);
+    }
     if (std::optional<FirstPacket>& start = reply->successor_start)
       start->time = to_local_time(start->time, reply->send_time, reply->request_time);
     min_round_trip_ = std::min(min_round_trip_, now - reply->request_time);

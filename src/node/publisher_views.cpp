@@ -34,7 +34,7 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
       .content_time = request.content_time,
       .round_trip = request.round_trip,
       .is_takeover = request.is_takeover,
-      .is_finished = request.final_packet.has_value(),
+      .final_packet = request.final_packet,
       .first_packet = request.first_packet,
       .cut = request.cut,
       .loop_status = request.loop_status,

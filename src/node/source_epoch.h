@@ -28,12 +28,13 @@ class SourceEpoch {
   // kLongAgo without packets.
   Instant get_first_arrival_time() const { return first_arrival_time_; }
   bool has_key(WallTime timestamp) const { return get_key_generation(timestamp) < key_end_; }
+  void set_join_flags(JoinFlags flags) { info_.join_flags = flags; }
 
   // Takes the next sequence number. `arrival_time` never decreases.
-  PacketHeader make_header(Instant arrival_time, bool is_keyframe) {
+  PacketHeader make_header(Instant arrival_time, bool is_keyframe, uint8_t rtp_step = 0) {
     if (first_arrival_time_ == kLongAgo) first_arrival_time_ = arrival_time;
     last_arrival_time_ = arrival_time;
-    return {info_.id, info_.published_end++, get_timestamp(arrival_time), is_keyframe};
+    return {info_.id, info_.published_end++, get_timestamp(arrival_time), is_keyframe, rtp_step};
   }
 
   // Advances the heartbeat in `feed`, and generates keys one period ahead so that they reach subscribers before they

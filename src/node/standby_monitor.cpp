@@ -285,10 +285,10 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
 bool StandbyMonitor::needs_recording_without_active(Instant now, Duration delay) {
   const Duration silence = view_time_ - (active_ ? active_->heard_time : first_view_time_);
   const bool has_no_active =
-      active_ ? active_->is_finished || silence > kRedialTimeout + delay : silence > kRedialTimeout;
+      active_ ? active_->is_finished() || silence > kRedialTimeout + delay : silence > kRedialTimeout;
   // After the outage, the takeover waits for a redial and for a keyframe.
   const bool is_recording = now < outage_time_ + kRedialTimeout + delay &&
-                            (!active_ || active_->is_finished || active_->heard_time < outage_time_);
+                            (!active_ || active_->is_finished() || active_->heard_time < outage_time_);
   if ((!has_no_active && !is_recording) || now - view_time_ <= round_trip_ + 2 * get_standby_timeout(delay))
     return is_recording;
   outage_time_ = now;
@@ -377,6 +377,13 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
           find_keyframe(history, next.time + input_lag)};
 }
 
+// In a loop, the times have chosen the pass.
+EpochJoin StandbyMonitor::classify_join(const InputHistory& history, const Takeover& takeover) const {
+  if (!takeover.cut->is_seamless) return EpochJoin::kNewStream;
+  const bool is_unique = !active_->loop_status.is_looping && history.find_unique_index(takeover.checkpoint.fingerprint);
+  return is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
+}
+
 std::optional<EpochCut> StandbyMonitor::find_inherited_cut(const EpochCut& cut) const {
   const bool is_known_to_gateways = coverage_ && coverage_->epoch == cut.epoch;
   if (!active_ || !active_->cut || active_->epoch != cut.epoch || is_known_to_gateways) return {};
@@ -394,7 +401,7 @@ std::optional<InputHistory::Iterator> StandbyMonitor::find_newest_position(const
 // A cut would retract what the active publisher has aired during the pause, and this input cannot replace that.
 bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
                                          std::optional<Instant> missing_copy_time) const {
-  if (active_->is_finished) return false;
+  if (active_->is_finished()) return false;
   const Duration timeout = get_standby_timeout(delay);
   const auto is_recent = [&](const InputPause& pause, Duration max_wait) {
     const Duration duration = pause.end_time - pause.start_time;
@@ -414,7 +421,7 @@ bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& histor
 // With another stream, the standby could not record its input during the wait for a gateway.
 void StandbyMonitor::detect_dropout(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
-  if (!has_same_stream_ || active_->is_finished || view_time_ - active_->heard_time < timeout) return;
+  if (!has_same_stream_ || active_->is_finished() || view_time_ - active_->heard_time < timeout) return;
   const InputPause pause = find_pause(now, history, active_->heard_time + timeout / 2);
   has_possible_dropout_ |= pause.end_time - pause.start_time >= timeout / 2;
 }
@@ -487,8 +494,10 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
     return {};
 
   Takeover takeover = choose_cut(history, delay, input_lag);
+  takeover.join = classify_join(history, takeover);
+  takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
   takeover.reason = "input_incomplete";
-  if (can_fill_loss && takeover.cut->is_seamless) return takeover;
+  if (can_fill_loss && takeover.join == EpochJoin::kExact) return takeover;
   if (!takeover.cut->is_seamless) {
     // Another standby can continue without a loss. This one's own reservation takes a while to expire.
     if (is_reserved_ && now - copy_wait_time_ > 5 * timeout) return {};

@@ -29,6 +29,8 @@ struct Takeover {
   // The arrival time of the packet before it. Earlier ones are stamped with this, so that no slot precedes the cut.
   Instant start_time;
   const char* reason = "";
+  EpochJoin join = EpochJoin::kNewStream;
+  bool is_parent_complete = false;  // As in JoinFlags.
 };
 
 // A standby takes over when it has input that the network does not get from the active publisher. Only the ingests'
@@ -44,6 +46,8 @@ class StandbyMonitor {
   std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
   // As EpochInfo::inherited_cut, for a takeover with `cut`.
   std::optional<EpochCut> find_inherited_cut(const EpochCut& cut) const;
+  // As the last publisher that was compared.
+  bool has_same_stream() const { return has_same_stream_; }
   uint64_t get_term() const { return term_; }
   // As in PublishRequest.
   bool is_awaiting_copy(Instant now, Duration delay) const {
@@ -113,6 +117,7 @@ class StandbyMonitor {
   // Moves `checkpoint`, and `position` after it in `history`, back to the first packet that the gateways lack.
   void rewind_to_coverage(const InputHistory& history, Duration delay, Checkpoint& checkpoint,
                           InputHistory::Iterator& position) const;
+  EpochJoin classify_join(const InputHistory& history, const Takeover& takeover) const;
   // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
   Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
   // For an input that lacks the position of `chosen`. The cut is not before that.
@@ -128,7 +133,7 @@ class StandbyMonitor {
   std::optional<ActivePublisher> active_;
   // No view has named a publisher since `first_view_time_`. `active_` and the checkpoints are from before that.
   bool is_active_stale_ = false;
-  bool has_same_stream_ = false;  // As the last publisher that was compared.
+  bool has_same_stream_ = false;
   // This copy of the stream paused when the active publisher fell silent, and that one has not been heard since.
   bool has_possible_dropout_ = false;
   Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.

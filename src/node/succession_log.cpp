@@ -43,15 +43,15 @@ std::optional<Instant> SuccessionLog::find_predecessor_end(const PublishRequest&
   return publisher != nullptr ? std::optional(publisher->checkpoints.back().time) : std::nullopt;
 }
 
-std::optional<PredecessorEnd> SuccessionLog::estimate_predecessor_end(const PublishRequest& request) const {
+void SuccessionLog::describe_predecessor(const PublishRequest& request, PublishReply& reply) const {
   const ActivePublisher* const publisher = find_predecessor(request);
-  if (publisher == nullptr) return {};
+  if (publisher == nullptr) return;
   const Checkpoint& first = publisher->checkpoints.front();
   const Checkpoint& last = publisher->checkpoints.back();
   const double count = static_cast<double>(last.end - first.end) * to_seconds(kMaxUnannouncedInput) /
                        to_seconds(std::max(last.timestamp - first.timestamp, kMaxUnannouncedInput / 4));
-  return PredecessorEnd{last.epoch, last.end + static_cast<uint64_t>(std::min(count, kMaxUnannouncedCount)),
-                        last.timestamp};
+  reply.announced_end = {{last.epoch, last.end, last.timestamp}, last.time};
+  reply.max_unannounced_count = static_cast<uint64_t>(std::min(count, kMaxUnannouncedCount));
 }
 
 bool SuccessionLog::has_first_payload(uint64_t hash) const {

@@ -17,8 +17,8 @@ class SuccessionLog {
   // The first packet that another publisher has aired since that of `request` lost its ingests. Empty if there is none,
   // or if that one was a standby: its cut has ended the epoch.
   std::optional<FirstPacket> find_successor_start(Instant now, const PublishRequest& request) const;
-  // As PublishReply::estimated_end, for the publisher of `request`.
-  std::optional<PredecessorEnd> estimate_predecessor_end(const PublishRequest& request) const;
+  // Sets PublishReply::announced_end and PublishReply::max_unannounced_count, for the publisher of `request`.
+  void describe_predecessor(const PublishRequest& request, PublishReply& reply) const;
   // True if an epoch has begun with a payload of `hash`.
   bool has_first_payload(uint64_t hash) const;
   // The default rules out no period.

@@ -39,6 +39,7 @@ class Suspension final : public ReleaseListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
+  void on_epoch_join(JoinFlags flags) override { listener_.on_epoch_join(flags); }
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override { listener_.on_source_changed(now, is_silent); }

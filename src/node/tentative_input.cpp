@@ -40,12 +40,12 @@ EpochId TentativeInput::write_packet(std::optional<TentativeEpoch>& epoch, const
     // A later correction of the clock reaches these timestamps through the epoch's record.
     epoch = {make_epoch_id(options_.feed, random_.draw_bits()),
              options_.publication->stamped_epoch.value_or(StampedEpoch{}).clock_offset};
-    options_.publication->epochs.try_emplace(epoch->id);
+    options_.publication->epochs[epoch->id].role = EpochRole::kPending;
   }
   epoch->last_timestamp =
       std::max(epoch->last_timestamp, WallTime{input.arrival_time.time_since_epoch() + epoch->clock_offset});
-  options_.on_tentative_packet({epoch->id, epoch->next_sequence++, epoch->last_timestamp, input.is_keyframe},
-                               input.payload);
+  options_.on_tentative_packet(
+      {epoch->id, epoch->next_sequence++, epoch->last_timestamp, input.is_keyframe, input.rtp_step}, input.payload);
   return epoch->id;
 }
 

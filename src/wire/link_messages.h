@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/epoch_cut.h"
+#include "base/epoch_link.h"
 #include "base/host_clock.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -102,10 +103,11 @@ struct EpochInfo {
   // The cut of the epoch that `cut` names, if its publisher may have failed before any relay learned of it. Empty in a
   // message to a peer that knows the epoch.
   std::optional<EpochCut> inherited_cut;
+  JoinFlags join_flags;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error);
+    visit(id, first_sequence, published_end, heartbeat, clock_offset, clock_round_trip, keys, clock_error, join_flags);
     visit_packed(visit, age_ms, cut);
     if (cut) visit(inherited_cut);
   }

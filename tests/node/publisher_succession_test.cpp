@@ -67,15 +67,10 @@ TEST_F(StoppingPublisherTest, ASuccessorWaits) {
   expect_whole_stream();
 }
 
-// The repeated packets are an open bug: journal/bug-handover-between-disjoint-ingests.md.
 TEST_F(StoppingPublisherTest, ASuccessorAtAnotherIngestWaits) {
   cut_links_ = {{kMain, kIngest1}, {kStandby, kIngest0}};
   replace_stopping_publisher();
-  network_.run_for(kDelay + 1s);
-  std::set<uint64_t> payloads;
-  for (const Release& release : releases_) payloads.insert(release.payload);
-  EXPECT_EQ(payloads.size(), 12s / kPacketInterval);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+  expect_whole_stream();
 }
 
 TEST_F(SuccessionTest, ANewcomerAtARestartedIngestDoesNotDisplaceThePublisher) {

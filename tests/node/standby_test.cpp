@@ -387,7 +387,6 @@ TEST_F(StandbyTest, KeepsALeadOfOverHalfOfALaterLoop) {
   expect_whole_stream(1220ms);
 }
 
-// An open bug: a takeover repeats a pass of the 2 s loop, although the standby's copy is only 30 ms later.
 TEST_F(StandbyTest, RepeatsNoPassOfALoopIfBothInputsLoseDatagrams) {
   const auto set_lossy_loop = [](PublisherHost& host, uint64_t loss_period) {
     host.encoder.get_payload = [&host, loss_period](uint64_t number) {
@@ -400,7 +399,8 @@ TEST_F(StandbyTest, RepeatsNoPassOfALoopIfBothInputsLoseDatagrams) {
   standby_.encoder.latency_packets = 30ms / kPacketInterval;
   encode_for(14s);
   network_.run_for(kDelay + 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(releases_.size(), 2800), "actual: 3174 vs 2800");
+  EXPECT_LE(releases_.size(), 2800);
+  EXPECT_EQ(standby_.acceptance_count, 0);
 }
 
 class StandbyDropoutTest : public StandbyTest {

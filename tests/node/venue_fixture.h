@@ -33,8 +33,9 @@ struct Encoder {
   uint64_t keyframe_phase = 0;
   uint64_t latency_packets = 0;
   bool is_content = true;
-  uint64_t hold_packets = 1;  // The publisher gets this many at once, with their arrival times.
-  bool writes_ahead = false;  // The packets that it holds.
+  uint64_t hold_packets = 1;          // The publisher gets this many at once, with their arrival times.
+  bool writes_ahead = false;          // The packets that it holds.
+  std::set<uint64_t> switch_numbers;  // Of the packets that follow a switch between two encoders.
 };
 
 struct VenueOptions {
@@ -42,6 +43,7 @@ struct VenueOptions {
   Duration delay = kDelay;
   Duration main_transit = 2ms;  // One way, between a publisher and the ingests.
   Duration standby_transit = 2ms;
+  bool has_publications = false;  // Sets PublisherHost::publication.
 };
 
 class StandbyTest : public testing::Test, private SubscriberListener {
@@ -50,6 +52,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     TestNetwork::Host* host = nullptr;
     std::optional<Publisher> publisher;
     std::shared_ptr<PublicationState> publication;  // If set, start_publisher passes it to the publisher.
+    std::map<uint64_t, PacketHeader> headers;       // By payload, of the last packet that had it.
     Encoder encoder;
     Verdict verdict{Decision::kQueued};
     size_t acceptance_count = 0;
@@ -88,6 +91,8 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     ingests_ = {contacts[0], contacts[1]};
     main_.host = &network_.add_host({make_test_address(kMain)});
     standby_.host = &network_.add_host({make_test_address(kStandby)});
+    for (PublisherHost* publisher : {&main_, &standby_})
+      publisher->publication = options.has_publications ? std::make_shared<PublicationState>() : nullptr;
     start_publisher(main_);
     standby_.is_standby = options.has_standby;
     if (options.has_standby) start_publisher(standby_);
@@ -107,6 +112,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
       if (payload.size() != sizeof(uint64_t)) return;
       const auto number = load_integer<uint64_t>(payload.data());
       state.saved_payloads.insert(number);
+      state.headers[number] = header;
       if (const auto ahead = state.ahead_headers.extract(number)) {
         EXPECT_EQ(std::tie(header.epoch, header.sequence, header.timestamp),
                   std::tie(ahead.mapped().epoch, ahead.mapped().sequence, ahead.mapped().timestamp));
@@ -166,7 +172,8 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     store_integer(bytes.data(), *payload);
     const Instant now = network_.get_time();
     const Instant arrival_time = now - static_cast<int64_t>(age_packets) * kPacketInterval;
-    const PublisherInput input{arrival_time, bytes, number % 200 == encoder.keyframe_phase, encoder.is_content};
+    const PublisherInput input{arrival_time,       bytes, number % 200 == encoder.keyframe_phase,
+                               encoder.is_content, false, encoder.switch_numbers.contains(number)};
     if (is_held) {
       host.publisher->write_ahead(now, input, true);
     } else {
