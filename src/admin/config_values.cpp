@@ -28,8 +28,10 @@ Result<SocketAddress> resolve_address(const std::string& text, const HostResolve
   if (!resolver || colon == std::string::npos || !is_host_name(host)) return SocketAddress::parse(text);
   const Result<SocketAddress> port = SocketAddress::parse("0.0.0.0" + text.substr(colon));
   if (!port) return make_error("address \"{}\" has an invalid port; expected 1 to 65535", text);
-  const Result<std::vector<SocketAddress>> addresses = resolver(host);
+  Result<std::vector<SocketAddress>> addresses = resolver(host);
   if (!addresses) return tl::unexpected(addresses.error());
+  if (std::ranges::any_of(*addresses, &SocketAddress::is_ipv4))
+    std::erase_if(*addresses, [](const SocketAddress& address) { return !address.is_ipv4(); });
   if (addresses->size() != 1)
     return make_error("host \"{}\" has {} addresses; expected one, and a name per path", host, addresses->size());
   if (is_loopback(addresses->front()) && absl::AsciiStrToLower(host) != "localhost")

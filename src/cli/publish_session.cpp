@@ -177,6 +177,8 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) co
   input.add_counter("rejected_packets", "Input packets that were too large or too fast.", sample.rejected_packets);
   input.add_counter("lost_packets", "Packets lost between the encoder and the publisher.",
                     sample.inputs.losses.lost_packets);
+  input.add_counter("unknown_losses", "Interruptions of the input in which any number of packets may be lost.",
+                    sample.inputs.losses.unknown_losses);
   input.add_counter("discarded_packets", "Packets of a second sender, invalid ones, and those that the kernel dropped.",
                     sample.inputs.losses.discarded_packets);
   write_input_status(sample.inputs, input, report);
@@ -352,6 +354,11 @@ ExitStatus PublishSession::finish() {
   inputs_.flush_reports();
   const Sample sample = take_sample(read_monotonic_clock());
   spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
+  if (sample.published_packets > 0 && sample.keyframes == 0) {
+    constexpr std::string_view kReason = "the input has ended before its first keyframe with a preceding PAT and PMT";
+    spdlog::warn("no subscription could start, because {}", kReason);
+    setup_.events.write_event("no_start_point", {{"reason", kReason}});
+  }
   const bool is_recording_safe = !sample.saving || report_unsaved_packets(*sample.saving);
   const Result<> recorded = setup_.events.flush();
   if (!input_result_ || !recorded)

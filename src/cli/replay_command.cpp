@@ -138,11 +138,8 @@ class ReplaySession final : private ReplayListener {
       spdlog::info("replayed {} packets from {} to {}: {}", result_.packet_count, format_event_time(*first_timestamp_),
                    format_event_time(last_timestamp_), progress_.describe_throughput(read_monotonic_clock()));
     }
-    if (const uint64_t dropped_count = setup_.output != nullptr ? setup_.output->get_dropped_count() : 0) {
-      result_.problems.push_back(fmt::format("the output has dropped {} packets", dropped_count));
-      result_.outcome = ReplayOutcome::kIncomplete;
-    } else if (setup_.output != nullptr && setup_.output->has_possible_drop()) {
-      result_.problems.emplace_back("the decoder may have dropped a late retransmission: raise the output's latency");
+    if (const auto drops = setup_.output != nullptr ? setup_.output->describe_drops() : std::nullopt) {
+      result_.problems.push_back(*drops);
       result_.outcome = ReplayOutcome::kIncomplete;
     }
     if (setup_.output != nullptr && !setup_.output->has_continuous_receiver()) {

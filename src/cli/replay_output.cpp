@@ -116,8 +116,15 @@ class PacedReplayOutput final : public BufferedOutput {
     return wait_until_drained(is_interrupted).and_then([this] { return output_->finish(); });
   }
 
-  uint64_t get_dropped_count() const override { return skipped_count_ + output_->get_dropped_count(); }
-  bool has_possible_drop() const override { return output_->has_possible_drop(); }
+  std::optional<std::string> describe_drops() const override {
+    const DropBounds bounds = output_->get_drop_bounds();
+    const uint64_t certain_count = skipped_count_ + bounds.certain_count;
+    if (certain_count == 0 && output_->get_dropped_count() == 0 && !output_->has_possible_drop()) return std::nullopt;
+    const std::string certain_text = fmt::format("the output has dropped {} packets", certain_count);
+    if (bounds.possible_count == 0) return certain_text;
+    return fmt::format("{}{} possible drops, which the decoder has acknowledged late: raise the output's latency",
+                       certain_count > 0 ? certain_text + ", and has " : "the output has ", bounds.possible_count);
+  }
   bool has_continuous_receiver() const override { return output_->has_continuous_receiver(); }
 
  private:

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "media/url.h"
 #include "wire/packet.h"
@@ -17,10 +18,8 @@ class ReplayOutput {
   virtual void write(Instant now, Bytes payload) = 0;
   // Blocks until everything is written, or `is_interrupted` returns true.
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
-  // The packets that were written, and then given up on the way to the receiver. Final after finish.
-  virtual uint64_t get_dropped_count() const { return 0; }
-  // See Output::has_possible_drop.
-  virtual bool has_possible_drop() const { return false; }
+  // A clause about the written packets that the receiver lacks or may lack, if there are any. Final after finish.
+  virtual std::optional<std::string> describe_drops() const { return std::nullopt; }
   // As in Output.
   virtual bool has_continuous_receiver() const { return true; }
   // Renames a regular file to PATH.partial, so that it cannot pass for a whole recording. Returns the new path, which

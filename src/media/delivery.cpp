@@ -185,13 +185,23 @@ Result<size_t> Delivery::write_queue(Instant now) {
 }
 
 void Delivery::update_dropped_count(Instant now) {
+  const DropBounds bounds = output_.get_drop_bounds();
   counters_.dropped_packets = output_.get_dropped_count();
-  if (counters_.dropped_packets == reported_dropped_count_ || now < next_drop_report_time_) return;
+  counters_.certain_drops = bounds.certain_count;
+  counters_.possible_drops = bounds.possible_count;
+  const bool has_dropped = counters_.dropped_packets != reported_dropped_count_;
+  if ((!has_dropped && bounds == reported_drop_bounds_) || now < next_drop_report_time_) return;
   next_drop_report_time_ = now + kDropReportInterval;
   reported_dropped_count_ = counters_.dropped_packets;
-  spdlog::warn("{}the output has given up {} released packets in total, because a receiver did not take them in time",
-               log_prefix_, counters_.dropped_packets);
-  events_.write_event("output_packets_dropped", {{"dropped_packets", counters_.dropped_packets}});
+  reported_drop_bounds_ = bounds;
+  spdlog::warn(
+      "{}the output has given up {} released packets in total, because a receiver did not take them in time; a decoder "
+      "may have dropped up to {} more",
+      log_prefix_, bounds.certain_count, bounds.possible_count);
+  events_.write_event(has_dropped ? "output_packets_dropped" : "output_drops_possible",
+                      {{"dropped_packets", counters_.dropped_packets},
+                       {"certain_drops", bounds.certain_count},
+                       {"possible_drops", bounds.possible_count}});
 }
 
 void Delivery::mark_queue_blocked() {
@@ -270,6 +280,8 @@ void Delivery::write_record(bool is_final) {
                                           {"blocked_packets", counters_.blocked_packets},
                                           {"unread_packets", counters_.unread_packets},
                                           {"dropped_packets", counters_.dropped_packets},
+                                          {"certain_drops", counters_.certain_drops},
+                                          {"possible_drops", counters_.possible_drops},
                                           {"signal_loss_count", counters_.signal_loss_count}});
 }
 

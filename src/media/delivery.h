@@ -23,6 +23,8 @@ struct DeliveryCounters {
   uint64_t dropped_packets = 0;    // Released, and then given up for one of the output's receivers.
   uint64_t unwritten_packets = 0;  // Queued for the output, or dropped from that queue.
   uint64_t unwritten_bytes = 0;
+  uint64_t certain_drops = 0;  // These two bound dropped_packets: see DropBounds.
+  uint64_t possible_drops = 0;
   uint64_t signal_loss_count = 0;
   uint64_t source_silence_count = 0;
 };
@@ -111,6 +113,7 @@ class Delivery final : public ReleaseListener {
   Instant record_time_ = kNever;
   Instant next_warning_time_ = kLongAgo;
   uint64_t reported_dropped_count_ = 0;
+  DropBounds reported_drop_bounds_;
   Instant next_drop_report_time_ = kLongAgo;
 };
 

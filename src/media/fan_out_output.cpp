@@ -56,6 +56,12 @@ Result<size_t> FanOutOutput::write_continuation(Instant /*now*/, Instant deadlin
   return payloads.size();
 }
 
+DropBounds FanOutOutput::get_drop_bounds() const {
+  DropBounds bounds = transport_->get_drop_bounds();
+  bounds.certain_count += skipped_count_;
+  return bounds;
+}
+
 Result<> FanOutOutput::finish() {
   const Instant deadline = read_monotonic_clock() + kFinishTimeout;
   while (queued_count_ > 0 && read_monotonic_clock() < deadline) std::this_thread::sleep_for(kRetryInterval);

@@ -38,9 +38,10 @@ class DecoderTransport {
   };
 
   virtual ~DecoderTransport() = default;
-  // The release thread calls these two, so they neither block nor call the library.
+  // The release thread calls these four, so they neither block nor call the library.
   virtual std::vector<DecoderId> list_decoders() const = 0;
   virtual uint64_t get_dropped_count() const { return 0; }
+  virtual DropBounds get_drop_bounds() const { return {get_dropped_count()}; }
   // See Output::has_possible_drop.
   virtual bool has_possible_drop() const { return false; }
 
@@ -60,6 +61,7 @@ class FanOutOutput final : public Output {
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   Result<size_t> write_continuation(Instant now, Instant deadline, std::span<const Bytes> payloads) override;
   uint64_t get_dropped_count() const override { return skipped_count_ + transport_->get_dropped_count(); }
+  DropBounds get_drop_bounds() const override;
   bool has_possible_drop() const override { return transport_->has_possible_drop(); }
   bool has_continuous_receiver() const override { return !continuous_decoders_ || !continuous_decoders_->empty(); }
   Result<> finish() override;

@@ -41,6 +41,12 @@ void PacketPoster::post_loss(uint64_t count) const {
   });
 }
 
+void PacketPoster::post_unknown_loss(std::string reason) const {
+  loop_.post([weak_listener = std::weak_ptr(listener_), reason = std::move(reason)](Instant now) {
+    if (const auto listener = weak_listener.lock()) (*listener)->on_unknown_loss(now, reason);
+  });
+}
+
 void PacketPoster::post_discard(uint64_t count, std::string reason) const {
   loop_.post([weak_listener = std::weak_ptr(listener_), count, reason = std::move(reason)](Instant now) {
     if (const auto listener = weak_listener.lock()) (*listener)->on_discard(now, count, reason);

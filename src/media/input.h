@@ -19,6 +19,8 @@ class InputListener {
   virtual void on_discard(Instant /*now*/, uint64_t /*count*/, const std::string& /*reason*/) {}
   // The library has given up `count` packets that no later packet's lost_count includes.
   virtual void on_loss(Instant /*now*/, uint64_t /*count*/) {}
+  // The sender may have lost packets whose number the protocol does not tell. `reason` is a clause, for the log.
+  virtual void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) {}
   // The end of a file, or an error. A network peer that disconnects is neither: it may return.
   virtual void on_end(Instant now, const Result<>& result) = 0;
 };
@@ -50,6 +52,7 @@ class PacketPoster {
 
   void post_packets(InputPackets packets) const;
   void post_loss(uint64_t count) const;
+  void post_unknown_loss(std::string reason) const;
   void post_discard(uint64_t count, std::string reason) const;
 
  private:

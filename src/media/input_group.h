@@ -77,6 +77,9 @@ class InputGroup {
     void on_packets(Instant now, InputPackets packets) override;
     void on_discard(Instant now, uint64_t count, const std::string& reason) override;
     void on_loss(Instant /*now*/, uint64_t count) override { group.losses_.add_loss(count); }
+    void on_unknown_loss(Instant /*now*/, const std::string& reason) override {
+      group.losses_.add_unknown_loss(reason);
+    }
     void on_end(Instant now, const Result<>& result) override;
     void detect_restart(const RtpHeader& header);
 

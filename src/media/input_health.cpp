@@ -68,7 +68,7 @@ bool InputHealth::read_content(const InputPacket& packet) {
   const std::span<const FramedPacket> ts_packets = framer_.add_datagram(packet.payload);
   bool has_content = false;
   for (const FramedPacket& framed : ts_packets) {
-    programs_.add_packet(framed.packet);
+    programs_.add_packet(packet.arrival_time, framed.packet);
     has_content |= !framed.packet.payload.empty() && programs_.is_content_pid(framed.packet.pid);
   }
   intact_count_ += ts_packets.size();

@@ -73,8 +73,11 @@ HeldPacket KeyframeMarker::get_held_packet(size_t index) const {
 void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& framed) {
   const TsPacket& packet = framed.packet;
   has_pes_packets_ |= starts_pes(packet);
-  if (programs_.add_packet(packet)) read_pmt(arrival_time);
+  const bool is_pmt = programs_.add_packet(arrival_time, packet);
   const std::optional<VideoStream>& video = programs_.get_video_stream();
+  if (video && program_number_ && *program_number_ != video->program_number) forget_program();
+  if (video) program_number_ = video->program_number;
+  if (is_pmt) read_pmt(arrival_time);
   if (starts_pat(packet)) {
     read_pat(arrival_time, framed.datagram_index);
   } else if (video && packet.pid == video->pid) {
@@ -85,6 +88,18 @@ void KeyframeMarker::read_packet(Instant arrival_time, const FramedPacket& frame
     if (!datagram.starts_picture && !packet.payload.empty())
       datagram.picture_tail_size = std::min(framed.end_offset, datagram.payload.size());
   }
+}
+
+// Discards what is known of the tables and keyframes of the program that was followed so far.
+void KeyframeMarker::forget_program() {
+  if (last_candidate_) last_candidate_->pmt_time = kNever;
+  complete_candidate_.reset();
+  picture_.reset();
+  pmt_time_ = keyframe_time_ = kLongAgo;
+  pmt_interval_ = keyframe_interval_ = {};
+  start_time_ = previous_arrival_time_;
+  aligned_keyframe_count_ = 0;
+  has_unaligned_keyframe_ = false;
 }
 
 void KeyframeMarker::read_pat(Instant arrival_time, uint64_t datagram_index) {

@@ -48,6 +48,7 @@ class KeyframeMarker {
   };
 
   void read_packet(Instant arrival_time, const FramedPacket& framed);
+  void forget_program();
   void read_pat(Instant arrival_time, uint64_t datagram_index);
   void read_pmt(Instant arrival_time);
   void read_video(Instant arrival_time, const TsPacket& packet, VideoCodec codec);
@@ -62,6 +63,7 @@ class KeyframeMarker {
 
   TsFramer framer_;
   ProgramTracker programs_;
+  std::optional<uint16_t> program_number_;  // Of the last video stream.
   std::deque<InputPacket> held_packets_;
   uint64_t first_held_index_ = 0;
   std::optional<Candidate> last_candidate_;

@@ -60,10 +60,13 @@ void ListenerProxy::forward_to_library(Instant now, const Route& route, std::spa
   size_t begin = 0;
   for (size_t index = 0; caller.router && index < datagrams.size(); ++index) {
     const Routing routing = caller.router(now, route, datagrams[index]);
-    if (!routing.is_dropped && !routing.library_address) continue;
+    const bool is_removed = routing.is_dropped || !routing.replacement.empty();
+    if (!is_removed && !routing.library_address) continue;
     send_datagrams(caller.loopback_socket, caller.library_route, datagrams.subspan(begin, index - begin), counters);
-    begin = routing.is_dropped ? index + 1 : index;
+    begin = is_removed ? index + 1 : index;
     if (routing.library_address) redirect_session(caller, *routing.library_address, routing.first_datagrams);
+    if (const Datagram replacement{routing.replacement}; !routing.replacement.empty())
+      send_until_error(caller.loopback_socket, caller.library_route, {&replacement, 1});
   }
   send_datagrams(caller.loopback_socket, caller.library_route, datagrams.subspan(begin), counters);
 }

@@ -19,6 +19,7 @@ class ListenerProxy {
     // If set, the datagram and the later ones go there from a new address, behind `first_datagrams`.
     std::optional<SocketAddress> library_address;
     std::vector<Buffer> first_datagrams;
+    Buffer replacement;  // Unless it is empty, the library gets it in place of the datagram.
   };
   // Each caller has a copy, which gets each of its datagrams.
   using Router = std::function<Routing(Instant now, const Route& route, const Datagram& datagram)>;

@@ -11,6 +11,14 @@
 
 namespace feedrelay {
 
+// What is known of the packets that an output has taken and a receiver may lack.
+struct DropBounds {
+  uint64_t certain_count = 0;   // This host has given them up without an acknowledgement.
+  uint64_t possible_count = 0;  // Further ones, which a decoder has either got late or given up.
+
+  bool operator==(const DropBounds&) const = default;
+};
+
 class Output {
  public:
   virtual ~Output() = default;
@@ -29,6 +37,8 @@ class Output {
   }
   // Packets that were taken, and then given up for one of the receivers.
   virtual uint64_t get_dropped_count() const { return 0; }
+  // get_dropped_count is an estimate between certain_count and the sum of both.
+  virtual DropBounds get_drop_bounds() const { return {get_dropped_count()}; }
   // A decoder may have dropped a packet that get_dropped_count excludes for lack of evidence.
   virtual bool has_possible_drop() const { return false; }
   // Whether one receiver was attached for all of the packets that were taken.

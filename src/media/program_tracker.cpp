@@ -21,6 +21,13 @@ constexpr uint8_t kVvcStreamType = 0x33;
 constexpr uint16_t kFirstStreamPid = 0x20;
 constexpr uint16_t kAtscTablePid = 0x1ffb;
 
+// A multiplex may list a program that is off air or filtered out. Its video is absent if other programs have had video
+// for this long since its PMT, or since its last packet (indicator 1.6 of ETSI TR 101 290).
+constexpr Duration kFirstVideoTimeout = 500ms;
+constexpr Duration kVideoTimeout = 5s;
+// A longer interval without video is a pause of the whole multiplex.
+constexpr Duration kMaxVideoClockStep = 100ms;
+
 constexpr uint8_t kRegistrationTag = 0x05;
 // Metadata of ISO/IEC 13818-1; VBI data, VBI teletext, teletext and subtitling of ETSI EN 300 468.
 constexpr std::array<uint8_t, 5> kDataDescriptorTags{0x26, 0x45, 0x46, 0x56, 0x59};
@@ -77,12 +84,13 @@ bool starts_pat(const TsPacket& packet) {
   return psi_get_tableid(&packet.payload[offset]) == PAT_TABLE_ID && psi_get_syntax(&packet.payload[offset]);
 }
 
-bool ProgramTracker::add_packet(const TsPacket& packet) {
+bool ProgramTracker::add_packet(Instant arrival_time, const TsPacket& packet) {
   if (packet.pid == kPatPid) {
     assemble_section(pat_section_, packet, [this](Buffer& section) { read_pat(section); });
     for (auto& [pid, pmt] : pmts_) pmt.follows_pat = false;
     return false;
   }
+  if (!packet.payload.empty()) add_video_packet(arrival_time, packet.pid);
   const auto entry = pmts_.find(packet.pid);
   return entry != pmts_.end() && add_pmt_packet(entry->second, packet);
 }
@@ -110,13 +118,13 @@ bool ProgramTracker::is_without_video() const {
 }
 
 bool ProgramTracker::is_content_pid(uint16_t pid) const {
-  bool has_all_pmts = !program_streams_.empty();
+  bool has_all_pmts = !programs_.empty();
   bool has_content_stream = false;
   bool is_listed = false;
-  for (const auto& [program_number, streams] : program_streams_) {
-    has_all_pmts &= streams.has_value();
-    if (!streams) continue;
-    for (const ElementaryStream& stream : *streams) {
+  for (const Program& program : programs_) {
+    has_all_pmts &= program.streams.has_value();
+    if (!program.streams) continue;
+    for (const ElementaryStream& stream : *program.streams) {
       if (stream.pid == pid && stream.is_content) return true;
       is_listed |= stream.pid == pid;
       has_content_stream |= stream.is_content;
@@ -127,40 +135,59 @@ bool ProgramTracker::is_content_pid(uint16_t pid) const {
   return !has_all_pmts && pid >= kFirstStreamPid && pid < kAtscTablePid && !is_pmt_pid(pid);
 }
 
+void ProgramTracker::add_video_packet(Instant arrival_time, uint16_t pid) {
+  bool is_video = false;
+  for (Program& program : programs_) {
+    if (!program.video || program.video->pid != pid) continue;
+    is_video = true;
+    program.video_deadline = video_clock_ + kVideoTimeout;
+  }
+  if (!is_video) return;
+  video_clock_ += std::min(arrival_time - std::exchange(video_time_, arrival_time), kMaxVideoClockStep);
+  select_video_stream();
+}
+
+// If every video is absent, the first one counts.
+void ProgramTracker::select_video_stream() {
+  video_stream_.reset();
+  for (const Program& program : programs_) {
+    const bool is_present = program.video && video_clock_ <= program.video_deadline;
+    if (is_present || !video_stream_) video_stream_ = program.video;
+    if (is_present) return;
+  }
+}
+
 void ProgramTracker::read_pat(Buffer& section) {
   if (!pat_validate(section.data()) || psi_get_section(section.data()) != 0) return;
   std::map<uint16_t, PmtState> pmts;
-  auto previous_streams = std::exchange(program_streams_, {});
-  bool has_video_program = false;
+  std::vector<Program> previous_programs = std::exchange(programs_, {});
   for (uint8_t index = 0; const uint8_t* program = pat_get_program(section.data(), index); ++index) {
-    const uint16_t program_number = patn_get_program(program);
+    const uint16_t number = patn_get_program(program);
     const uint16_t pid = patn_get_pid(program);
-    if (program_number == 0) continue;  // The network information table.
+    if (number == 0) continue;  // The network information table.
     pmts[pid] = pmts_[pid];
-    program_streams_.try_emplace(program_number, std::move(previous_streams[program_number]));
-    has_video_program |= video_stream_ && video_stream_->program_number == program_number;
+    if (std::ranges::count(programs_, number, &Program::number) > 0) continue;
+    const auto previous = std::ranges::find(previous_programs, number, &Program::number);
+    programs_.push_back(previous != previous_programs.end() ? std::move(*previous) : Program{number});
   }
   pmts_ = std::move(pmts);
-  if (!has_video_program) video_stream_.reset();
+  select_video_stream();
 }
 
 // Returns whether `section` is a PMT.
 bool ProgramTracker::read_pmt(Buffer& section) {
   if (!pmt_validate(section.data())) return false;
-  const uint16_t program_number = pmt_get_program(section.data());
-  if (const auto program = program_streams_.find(program_number); program != program_streams_.end()) {
-    std::vector<ElementaryStream>& streams = program->second.emplace();
-    for (uint8_t index = 0; uint8_t* stream = pmt_get_es(section.data(), index); ++index)
-      streams.push_back({pmtn_get_pid(stream), is_content_stream(stream)});
+  const auto program = std::ranges::find(programs_, pmt_get_program(section.data()), &Program::number);
+  if (program == programs_.end()) return true;
+  std::vector<ElementaryStream>& streams = program->streams.emplace();
+  const std::optional<VideoStream> previous_video = std::exchange(program->video, std::nullopt);
+  for (uint8_t index = 0; uint8_t* stream = pmt_get_es(section.data(), index); ++index) {
+    streams.push_back({pmtn_get_pid(stream), is_content_stream(stream)});
+    const std::optional<VideoCodec> codec = get_video_codec(pmtn_get_streamtype(stream));
+    if (codec && !program->video) program->video = {program->number, pmtn_get_pid(stream), *codec};
   }
-  if (video_stream_ && video_stream_->program_number != program_number) return true;
-  video_stream_.reset();
-  for (uint8_t index = 0; const uint8_t* stream = pmt_get_es(section.data(), index); ++index) {
-    if (const std::optional<VideoCodec> codec = get_video_codec(pmtn_get_streamtype(stream))) {
-      video_stream_ = {program_number, pmtn_get_pid(stream), *codec};
-      break;
-    }
-  }
+  if (program->video != previous_video) program->video_deadline = video_clock_ + kFirstVideoTimeout;
+  select_video_stream();
   return true;
 }
 

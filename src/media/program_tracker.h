@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/units.h"
 #include "media/picture_classifier.h"
 #include "wire/ts_packet.h"
 
@@ -20,14 +21,16 @@ struct VideoStream {
   uint16_t program_number = 0;
   uint16_t pid = 0;
   VideoCodec codec = VideoCodec::kH264;
+
+  bool operator==(const VideoStream&) const = default;
 };
 
 class ProgramTracker {
  public:
   // Returns whether `packet` completes a PMT that started after the last PAT, and that is the video's if there is any.
-  bool add_packet(const TsPacket& packet);
+  bool add_packet(Instant arrival_time, const TsPacket& packet);
 
-  // Of several programs with video, the one whose PMT arrived first.
+  // Of several programs with video, the first in the PAT whose PMT has arrived and whose video is not absent.
   const std::optional<VideoStream>& get_video_stream() const { return video_stream_; }
   // Every program's PMT has arrived, and none has a known video stream type.
   bool is_without_video() const;
@@ -47,14 +50,24 @@ class ProgramTracker {
     bool is_content = false;
   };
 
+  struct Program {
+    uint16_t number = 0;
+    std::optional<std::vector<ElementaryStream>> streams;  // Empty until its PMT has arrived.
+    std::optional<VideoStream> video;
+    Duration video_deadline{};  // The value of video_clock_ after which its video counts as absent.
+  };
+
+  void add_video_packet(Instant arrival_time, uint16_t pid);
+  void select_video_stream();
   void read_pat(Buffer& section);
   bool add_pmt_packet(PmtState& pmt, const TsPacket& packet);
   bool read_pmt(Buffer& section);
 
   Buffer pat_section_;
   std::map<uint16_t, PmtState> pmts_;  // By PID.
-  // By the number of each program of the PAT. Empty until its PMT has arrived.
-  std::map<uint16_t, std::optional<std::vector<ElementaryStream>>> program_streams_;
+  std::vector<Program> programs_;      // In the order of the PAT.
+  Duration video_clock_{};  // Advances only while some program has video, so a pause of all makes none absent.
+  Instant video_time_ = kLongAgo;
   std::optional<VideoStream> video_stream_;
 };
 

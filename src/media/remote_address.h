@@ -17,7 +17,7 @@ class RemoteAddress {
  public:
   using Resolver = std::function<Result<std::vector<SocketAddress>>(const std::string& host)>;
 
-  RemoteAddress(std::string host, uint16_t port, Resolver resolve = resolve_host);
+  RemoteAddress(std::string host, uint16_t port, Resolver resolve = resolve_routed_host);
 
   // Call it repeatedly while the host does not answer. Resolves the name at most once per second, and selects the
   // name's next address every 3 s. Returns whether get_address has changed.

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
+#include "media/rist_tunnel.h"
 #include "runtime/udp_sender.h"
 
 namespace feedrelay {
@@ -50,8 +51,8 @@ Result<> RistCallerProxy::start_run() {
   });
 }
 
-// Starts a receiver if `datagram` is of a new run. Returns whether the receiver gets `datagram`.
-bool RistCallerProxy::admit_datagram(Instant now, const Datagram& datagram) {
+// Starts a receiver if `datagram` is of a new run. The result is that of RistReceiver::admit_packet.
+std::optional<uint32_t> RistCallerProxy::admit_datagram(Instant now, const Datagram& datagram) {
   bool is_restart = restart_detector_.add_datagram(datagram);
   const Bytes packet = reader_.read_packet(datagram);
   if (!packet.empty()) {
@@ -60,11 +61,11 @@ bool RistCallerProxy::admit_datagram(Instant now, const Datagram& datagram) {
   }
   if (const Result<> started = is_restart ? start_run() : Result<>(); !started)
     spdlog::error("cannot follow the restart of the RIST sender: {}", started.error().message);
-  if (packet.empty()) return true;
+  if (packet.empty()) return 0;
   if (is_restart) {
     for (const Buffer& bytes : reader_.build_session_start()) send_to_receiver({bytes});
   }
-  return receiver_->admit_packet(packet);
+  return receiver_->admit_packet(now, packet);
 }
 
 void RistCallerProxy::send_to_receiver(const Datagram& datagram) {
@@ -78,7 +79,13 @@ void RistCallerProxy::send_to_receiver(const Datagram& datagram) {
 void RistCallerProxy::forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   if (route.remote != sender_route_.remote) return;
   for (const Datagram& datagram : datagrams) {
-    if (admit_datagram(now, datagram)) send_to_receiver(datagram);
+    const std::optional<uint32_t> mask = admit_datagram(now, datagram);
+    if (mask == 0U) {
+      send_to_receiver(datagram);
+    } else if (mask) {
+      const Buffer replacement = apply_timestamp_mask({datagram.body.data(), datagram.get_size()}, *mask);
+      send_to_receiver({replacement});
+    }
   }
 }
 

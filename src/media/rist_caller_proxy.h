@@ -30,7 +30,7 @@ class RistCallerProxy {
                   ReceiverStarter start_receiver);
 
   Result<> start_run();
-  bool admit_datagram(Instant now, const Datagram& datagram);
+  std::optional<uint32_t> admit_datagram(Instant now, const Datagram& datagram);
   void send_to_receiver(const Datagram& datagram);
   void forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);

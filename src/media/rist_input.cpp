@@ -15,6 +15,7 @@
 #include "media/rist_caller_proxy.h"
 #include "media/rist_receiver_pool.h"
 #include "media/rist_simple_proxy.h"
+#include "media/rist_tunnel.h"
 #include "media/rtp_reorder_buffer.h"
 #include "media/silence_timer.h"
 #include "runtime/clock.h"
@@ -42,8 +43,13 @@ struct TunnelRouter {
     const uint64_t previous_number = destination.receiver_number;
     const auto next = packet.empty() ? destination : receivers->route_packet(now, route, packet);
     destination = next.value_or(destination);
-    if (!is_restart && destination.receiver_number == previous_number) return {.is_dropped = !next};
-    return {!next, destination.address, packet.empty() ? std::vector<Buffer>() : reader.build_session_start()};
+    ListenerProxy::Routing routing{.is_dropped = !next};
+    if (next && !packet.empty() && next->timestamp_mask != 0)
+      routing.replacement = apply_timestamp_mask({datagram.body.data(), datagram.get_size()}, next->timestamp_mask);
+    if (!is_restart && destination.receiver_number == previous_number) return routing;
+    routing.library_address = destination.address;
+    if (!packet.empty()) routing.first_datagrams = reader.build_session_start();
+    return routing;
   }
 
   RistReceiverPool* receivers;

@@ -22,21 +22,22 @@ Result<SocketAddress> RistReceiver::start_listening() {
   return start_receiving(reservation->get_address()).map([&] { return reservation->get_address(); });
 }
 
-bool RistReceiver::admit_packet(Bytes packet) {
-  if (is_rist_rtcp(packet)) return true;
+std::optional<uint32_t> RistReceiver::admit_packet(Instant now, Bytes packet) {
+  if (is_rist_rtcp(packet)) return 0;
   const uint16_t sequence = read_rist_sequence(packet);
-  const uint32_t timestamp = read_rist_timestamp(packet);
+  const uint32_t timestamp = timestamp_mapper_.map_timestamp(now, sequence, read_rist_timestamp(packet));
+  const uint32_t mask = timestamp ^ read_rist_timestamp(packet);
   // After a long outage, the sequence number alone may appear to step back.
   if (const int32_t released = released_sequence_; released >= 0 && static_cast<int16_t>(sequence - released) <= 0) {
     const std::optional<uint32_t> released_timestamp = timestamps_[static_cast<size_t>(released)];
-    if (released_timestamp && static_cast<int32_t>(timestamp - *released_timestamp) <= 0) return false;
+    if (released_timestamp && static_cast<int32_t>(timestamp - *released_timestamp) <= 0) return std::nullopt;
   }
   const bool is_copy = std::exchange(timestamps_[sequence], timestamp) == timestamp;
-  if (!is_first_transmission(packet)) return true;
+  if (!is_first_transmission(packet)) return mask;
   if (sequence_count_ == 0) first_sequence_ = sequence;
   const auto step = static_cast<int16_t>(sequence - (first_sequence_ + sequence_count_ - 1));
   if (step > 0) sequence_count_ += static_cast<uint64_t>(step);
-  return step > 0 || !is_copy;
+  return step > 0 || !is_copy ? std::optional(mask) : std::nullopt;
 }
 
 void RistReceiver::on_block(const rist_data_block& block) {

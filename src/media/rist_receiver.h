@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "media/rist_context.h"
+#include "media/rist_timestamp_mapper.h"
 
 namespace feedrelay {
 
@@ -24,9 +25,10 @@ class RistReceiver final : public RistReceiverListener {
   // Returns the loopback address at which it listens.
   Result<SocketAddress> start_listening();
 
-  // Returns false if librist must not get `packet`, which is RTP or RTCP: it is a copy, or its turn has passed. librist
-  // would release it out of order, or reset the flow. Only one thread calls it.
-  bool admit_packet(Bytes packet);
+  // Returns nothing if librist must not get `packet`, which is RTP or RTCP: it is a copy, or its turn has passed.
+  // librist would release it out of order, or reset the flow. Otherwise returns the argument of apply_timestamp_mask
+  // for it. Only one thread calls it.
+  std::optional<uint32_t> admit_packet(Instant now, Bytes packet);
   // How many packets librist has given up before `first_sequence`, which is the first that it released.
   uint32_t count_initial_losses(uint16_t first_sequence) const;
   uint32_t get_run_tag() const { return run_tag_; }
@@ -42,6 +44,7 @@ class RistReceiver final : public RistReceiverListener {
   std::atomic<uint64_t> sequence_count_ = 0;         // From first_sequence_ to the highest number.
   std::atomic<int32_t> released_sequence_ = -1;      // The last one, or -1.
   std::vector<std::optional<uint32_t>> timestamps_;  // By admitted sequence number.
+  RistTimestampMapper timestamp_mapper_;
   RistContext context_;
 };
 

@@ -27,8 +27,10 @@ std::optional<RistReceiverPool::Destination> RistReceiverPool::route_packet(Inst
   Run& run = entry->second;
   if (is_new) start_receiver(id.tag, run);
   run.packet_time = now;
-  if (run.receiver && !run.receiver->admit_packet(packet)) return std::nullopt;
-  return run.destination;
+  if (!run.receiver) return run.destination;
+  const std::optional<uint32_t> mask = run.receiver->admit_packet(now, packet);
+  if (!mask) return std::nullopt;
+  return Destination{run.destination.address, run.destination.receiver_number, *mask};
 }
 
 void RistReceiverPool::start_receiver(uint32_t run_tag, Run& run) {

@@ -18,6 +18,7 @@ class RistReceiverPool {
   struct Destination {
     SocketAddress address;
     uint64_t receiver_number = 0;  // Unlike a port, it is never reused.
+    uint32_t timestamp_mask = 0;   // Of the packet, for apply_timestamp_mask.
   };
 
   // `options` must outlive it.

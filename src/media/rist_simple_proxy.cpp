@@ -101,12 +101,14 @@ void RistSimpleProxy::send_to_receiver(Instant now, Flow& flow, const RistReceiv
     for (size_t count = 0; count < kSessionStartPacketCount; ++count)
       send_in_tunnel(flow, destination.address, build_source_description(read_rist_flow_id(packet)));
   }
-  send_in_tunnel(flow, destination.address, packet);
+  send_in_tunnel(flow, destination.address, packet, destination.timestamp_mask);
 }
 
-void RistSimpleProxy::send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet) {
+void RistSimpleProxy::send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet,
+                                     uint32_t timestamp_mask) {
   tunnel_packet_.assign(kTunnelHeader.begin(), kTunnelHeader.end());
   tunnel_packet_.insert(tunnel_packet_.end(), packet.begin(), packet.end());
+  if (timestamp_mask != 0) tunnel_packet_ = apply_timestamp_mask(tunnel_packet_, timestamp_mask);
   const Datagram datagram{tunnel_packet_};
   send_until_error(flow.loopback_socket, {.remote = address}, {&datagram, 1});
 }

@@ -40,7 +40,7 @@ class RistSimpleProxy {
   void forward_to_sender(const Flow& flow) const;
   Result<Flow*> open_flow(Instant now, Bytes packet);
   void send_to_receiver(Instant now, Flow& flow, const RistReceiverPool::Destination& destination, Bytes packet);
-  void send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet);
+  void send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet, uint32_t timestamp_mask = 0);
 
   const UdpSocket rtp_socket_;
   const UdpSocket rtcp_socket_;

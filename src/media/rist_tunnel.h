@@ -49,6 +49,15 @@ inline bool is_first_transmission(Bytes packet) { return !is_rist_rtcp(packet) &
 inline uint16_t read_rist_sequence(Bytes packet) { return ntohs(load_integer<uint16_t>(&packet[2])); }
 inline uint32_t read_rist_timestamp(Bytes packet) { return ntohl(load_integer<uint32_t>(&packet[4])); }
 
+// Returns a copy of `datagram`, a tunnel's RTP packet, whose timestamp is XORed with `mask`. The tunnel's AES-CTR is an
+// XOR too, so `datagram` may be encrypted.
+inline Buffer apply_timestamp_mask(Bytes datagram, uint32_t mask) {
+  Buffer result(datagram.begin(), datagram.end());
+  uint8_t* timestamp = &result[get_tunnel_header_size(result[0]) + 4];
+  store_integer(timestamp, load_integer<uint32_t>(timestamp) ^ htonl(mask));
+  return result;
+}
+
 // librist ignores data until one RTCP packet has created its peer, and another its flow.
 inline constexpr size_t kSessionStartPacketCount = 2;
 

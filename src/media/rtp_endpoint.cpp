@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "media/rtp_numbering.h"
+#include "media/rtp_payload_filter.h"
 #include "media/rtp_reorder_buffer.h"
 #include "media/rtp_source_tracker.h"
 #include "media/single_source_input.h"
@@ -20,6 +21,53 @@ void ignore_rtcp_options(Url& url) {
   url.options.ignore_options({"rtcpport", "rtcp_port", "localrtcpport", "local_rtcpport"});
 }
 
+// Runs an RtpPayloadFilter between a UDP input and its listener.
+class PayloadFilterInput final : public Input, public InputListener {
+ public:
+  static Result<std::unique_ptr<Input>> open(Url& url, EventLoop& loop, InputListener& listener) {
+    auto result = std::make_unique<PayloadFilterInput>(loop, listener);
+    return open_udp_input(url, loop, *result).map([&](std::unique_ptr<Input> input) -> std::unique_ptr<Input> {
+      result->udp_input_ = std::move(input);
+      return std::move(result);
+    });
+  }
+
+  PayloadFilterInput(EventLoop& loop, InputListener& listener)
+      : listener_(listener), timer_(loop, [this](Instant now) {
+          InputPackets media;
+          filter_.select_payload_type(now, media);
+          return deliver_media(now, std::move(media));
+        }) {}
+
+  void on_packets(Instant now, InputPackets datagrams) override {
+    InputPackets media;
+    media.reserve(datagrams.size());
+    for (InputPacket& datagram : datagrams) filter_.add_datagram(std::move(datagram), media);
+    timer_.set_deadline(std::max(deliver_media(now, std::move(media)), now + kInputReadTimeout));
+  }
+  void on_discard(Instant now, uint64_t count, const std::string& reason) override {
+    listener_.on_discard(now, count, reason);
+  }
+  void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
+
+ private:
+  // Returns the filter's deadline.
+  Instant deliver_media(Instant now, InputPackets media) {
+    if (const uint64_t count = filter_.take_discard_count(); count > 0) {
+      on_discard(now, count,
+                 fmt::format("RTP packets of payload type {} are FEC or another stream beside the media",
+                             filter_.get_discarded_type()));
+    }
+    if (!media.empty()) listener_.on_packets(now, std::move(media));
+    return filter_.get_deadline();
+  }
+
+  InputListener& listener_;
+  RtpPayloadFilter filter_;
+  Timer timer_;
+  std::unique_ptr<Input> udp_input_;
+};
+
 class RtpInput final : public Input, public InputListener {
  public:
   RtpInput(Duration reorder_timeout, EventLoop& loop, InputListener& listener)
@@ -31,7 +79,7 @@ class RtpInput final : public Input, public InputListener {
 
   Result<> open_socket(Url& url, EventLoop& loop) {
     return SingleSourceInput::open(
-               loop, *this, [&](InputListener& selector) { return open_udp_input(url, loop, selector); },
+               loop, *this, [&](InputListener& selector) { return PayloadFilterInput::open(url, loop, selector); },
                [this](Instant now, InputPacket& datagram) { return identify_source(now, datagram); })
         .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }

@@ -46,9 +46,11 @@ void SrtDropEstimator::update_count(Instant now, const Statistics& statistics) {
       ++sender_drop_count_;
     } else if (!loss_reports_.empty() && timestamps_.front() + timeout <= now) {
       ++drop_count_;
+      possible_count_ = std::min(possible_count_ + 1, reported_loss_count_);
       if (--loss_reports_.front().packet_count == 0) loss_reports_.pop_front();
-    } else if (!loss_reports_.empty() && timestamps_.front() + timeout - jitter_margin <= now) {
-      has_possible_drop_ = true;
+    } else if (!loss_reports_.empty() && timestamps_.front() + statistics.latency <= now) {
+      possible_count_ = std::min(possible_count_ + 1, reported_loss_count_);
+      has_possible_drop_ |= timestamps_.front() + timeout - jitter_margin <= now;
     }
     ++first_index_;
     while (!loss_reports_.empty() && loss_reports_.front().end_index <= first_index_) loss_reports_.pop_front();

@@ -29,6 +29,8 @@ class SrtDropEstimator {
 
   // Excludes the sender's drops.
   uint64_t get_count() const { return drop_count_; }
+  // An upper bound, which includes get_count: the losses that were not acknowledged within the latency.
+  uint64_t get_possible_count() const { return possible_count_; }
   // A loss was acknowledged too early for get_count, but so late that it can be a drop, given the link's jitter.
   bool has_possible_drop() const { return has_possible_drop_; }
   bool has_pending_loss() const { return !loss_reports_.empty(); }
@@ -51,6 +53,7 @@ class SrtDropEstimator {
   Duration mean_round_trip_change_{};
   int change_count_ = 0;  // Until the mean has enough samples.
   uint64_t drop_count_ = 0;
+  uint64_t possible_count_ = 0;
   bool has_possible_drop_ = false;
 };
 

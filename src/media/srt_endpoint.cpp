@@ -68,16 +68,24 @@ class SrtInput final : public Input {
       const bool is_overdue =
           control.srctime == 0 && stamper_.is_catching_up(now) && srt_getsockstate(peer) != SRTS_CONNECTED;
       const Instant due_time = is_overdue ? stamper_.get_last_arrival_time() : now - age;
-      const bool is_new_peer = peer != std::exchange(peer_, peer);
+      const bool is_new_peer = peer != peer_;
+      if (is_new_peer) start_connection(peer);
       InputPacket& packet = packets.emplace_back();
       packet.payload.assign(message.begin(), message.begin() + size);
-      packet.lost_count = is_new_peer ? 0 : count_skipped_messages(last_control_, control);
+      packet.lost_count = count_skipped_messages(last_control_, control);
       last_control_ = control;
       stamper_.stamp_packet(now, due_time, is_new_peer || packet.lost_count > 0, packet);
     }
     const size_t count = packets.size();
     poster_.post_packets(std::move(packets));
     return count;
+  }
+
+  // Nothing relates the numbers of two connections: each starts at message 1 and a random sequence number.
+  void start_connection(SRTSOCKET peer) {
+    if (std::exchange(peer_, peer) != SRT_INVALID_SOCK)
+      poster_.post_unknown_loss("the SRT encoder has connected again, and what it had in between has no numbers");
+    last_control_ = {.pktseq = get_srt_socket_value(peer, SRTO_ISN) - 1, .msgno = 0};
   }
 
   SRTSOCKET peer_ = SRT_INVALID_SOCK;  // Of the last message.
@@ -103,6 +111,7 @@ class SrtTransport final : public DecoderTransport {
 
   std::vector<DecoderId> list_decoders() const override { return connector_->get_peers().get_sockets(); }
   uint64_t get_dropped_count() const override { return connector_->get_peers().get_dropped_count(); }
+  DropBounds get_drop_bounds() const override { return connector_->get_peers().get_drop_bounds(); }
   bool has_possible_drop() const override { return connector_->get_peers().has_possible_drop(); }
 
   // A payload above the message size is split. Once its first part is sent it is not offered again.

@@ -17,6 +17,10 @@ namespace {
 constexpr Duration kAcknowledgementTimeout = 1s;
 // libsrt's byte counts include the IP, UDP and SRT headers.
 constexpr double kHeaderBytes = 44;
+// Below this MSS, a sender splits the largest live messages into several packets.
+constexpr int32_t kUnfragmentedMssBytes = 1500;
+// How long libsrt's own thread may take to skip a missing packet.
+constexpr Duration kReleaseTimeout = 200ms;
 
 // pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
 uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {
@@ -106,6 +110,7 @@ bool SrtPeers::select_source(SRTSOCKET socket, size_t message_bytes) {
   if (const auto peer = std::ranges::find(peers_, socket, &Peer::socket); peer != peers_.end()) {
     peer->read_bytes += static_cast<double>(message_bytes);
     ++peer->read_count;
+    peer->read_time = read_monotonic_clock();
   }
   return true;
 }
@@ -168,7 +173,10 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
       static_cast<double>(stats.byteRecvUniqueTotal) - kHeaderBytes * static_cast<double>(stats.pktRecvUniqueTotal);
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
-  if (is_input) return;
+  if (is_input) {
+    if (is_blocked_by_fragment(now, peer)) peer.removal_time = now;
+    return;
+  }
   const uint64_t sender_drop_count = count_dropped_packets(stats);
   peer.drop_estimator.update_count(read_monotonic_clock(),
                                    {.unacknowledged_count = unacknowledged_count,
@@ -178,14 +186,38 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
                                     .round_trip = from_seconds(stats.msRTT / 1000)});
   // Without a latency, a decoder waits for every packet. libsrt does not reveal the decoder's own tlpktdrop.
   const bool may_drop = stats.msSndTsbPdDelay > 0;
-  update_dropped_count(peer, sender_drop_count + (may_drop ? peer.drop_estimator.get_count() : 0));
+  peer.estimated_count = may_drop ? peer.drop_estimator.get_count() : 0;
+  update_dropped_count(peer, sender_drop_count + peer.estimated_count);
+  const uint64_t possible_count = may_drop ? peer.drop_estimator.get_possible_count() : 0;
+  possible_drop_count_ += possible_count - std::exchange(peer.drop_bounds.possible_count, possible_count);
   if (may_drop && peer.drop_estimator.has_possible_drop()) has_possible_drop_ = true;
+}
+
+// libsrt skips a missing packet, but neither releases nor drops the other packets of its message. The connection then
+// receives and acknowledges, and yields no message again.
+bool SrtPeers::is_blocked_by_fragment(Instant now, Peer& peer) const {
+  peer.read_timer.update_silence(now, peer.read_time);
+  if (!peer.read_timer.has_expired(kReleaseTimeout)) return false;
+  const int32_t mss_bytes = get_srt_socket_value(peer.socket, SRTO_MSS);
+  SRT_TRACEBSTATS stats{};
+  if (mss_bytes >= kUnfragmentedMssBytes || get_srt_socket_value(peer.socket, SRTO_TLPKTDROP) == 0 ||
+      srt_bistats(peer.socket, &stats, 0, 1) != 0 || stats.msRcvTsbPdDelay == 0 ||
+      std::chrono::milliseconds(stats.msRcvBuf - stats.msRcvTsbPdDelay) <= kReleaseTimeout)
+    return false;
+  spdlog::warn(
+      "{}: closing the connection to {}, because libsrt cannot continue after the loss of a part of a message; with "
+      "mss={}, set the encoder's packet size to at most {} bytes",
+      name_, peer.address.to_string(), mss_bytes, mss_bytes - static_cast<int32_t>(kHeaderBytes));
+  return true;
 }
 
 void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {
   const uint64_t dropped_count =
       std::max(peer.dropped_count, std::min(total_count, peer.max_dropped_count.value_or(total_count)));
   dropped_count_ += dropped_count - std::exchange(peer.dropped_count, dropped_count);
+  const uint64_t certain_count =
+      std::max(peer.drop_bounds.certain_count, dropped_count - std::min(dropped_count, peer.estimated_count));
+  certain_drop_count_ += certain_count - std::exchange(peer.drop_bounds.certain_count, certain_count);
 }
 
 void SrtPeers::count_unacknowledged_packets() {

@@ -14,14 +14,16 @@
 #include <vector>
 
 #include "base/units.h"
+#include "media/output.h"
+#include "media/silence_timer.h"
 #include "media/srt_drop_estimator.h"
 #include "media/srt_options.h"
 #include "media/srt_socket.h"
 
 namespace feedrelay {
 
-// Any thread may call get_sockets, has_room, add_sent_message, get_dropped_count and has_possible_drop. One thread
-// calls the rest.
+// Any thread may call get_sockets, has_room, add_sent_message, get_dropped_count, get_drop_bounds and
+// has_possible_drop. One thread calls the rest.
 class SrtPeers {
  public:
   // `max_live_count` connections may make progress at a time. Each socket is added to `epoll_id`.
@@ -55,6 +57,7 @@ class SrtPeers {
   // Packets that libsrt has given up sending, that a decoder may have given up, or that libsrt still held when a
   // decoder's connection broke.
   uint64_t get_dropped_count() const { return dropped_count_; }
+  DropBounds get_drop_bounds() const { return {certain_drop_count_, possible_drop_count_}; }
   // See Output::has_possible_drop.
   bool has_possible_drop() const { return has_possible_drop_; }
 
@@ -65,6 +68,8 @@ class SrtPeers {
     Instant progress_time;
     int64_t progress_count = 0;  // Data packets or acknowledgements received.
     uint64_t dropped_count = 0;
+    uint64_t estimated_count = 0;  // The part of dropped_count that the decoder has acknowledged.
+    DropBounds drop_bounds;
     uint64_t unacknowledged_count = 0;
     // Set while another connection from this host is newer than the last progress. The decoder has then probably
     // restarted, and misses none of the later packets.
@@ -72,6 +77,8 @@ class SrtPeers {
     double received_bytes = 0;  // Of payloads.
     double read_bytes = 0;
     double read_count = 0;
+    Instant read_time;  // Of the last message, or of the connection.
+    SilenceTimer read_timer;
     SrtDropEstimator drop_estimator;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
@@ -81,6 +88,7 @@ class SrtPeers {
   };
 
   void update_peer(Instant now, Peer& peer);
+  bool is_blocked_by_fragment(Instant now, Peer& peer) const;
   std::vector<Instant> take_sent_timestamps(SRTSOCKET socket);
   void update_dropped_count(Peer& peer, uint64_t total_count);
   const Peer* find_sending_primary() const;
@@ -95,6 +103,8 @@ class SrtPeers {
   SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
   uint64_t unread_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
+  std::atomic<uint64_t> certain_drop_count_ = 0;
+  std::atomic<uint64_t> possible_drop_count_ = 0;
   std::atomic<bool> has_possible_drop_ = false;
   mutable std::mutex mutex_;
   size_t live_count_ = 0;

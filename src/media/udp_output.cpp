@@ -7,6 +7,7 @@
 #include "media/remote_address.h"
 #include "media/udp_options.h"
 #include "media/write_deadline.h"
+#include "runtime/clock.h"
 #include "runtime/native_address.h"
 #include "runtime/udp_sender.h"
 
@@ -115,31 +116,56 @@ Result<std::unique_ptr<Output>> open_resolved_output(const UdpOptions& options) 
   return std::make_unique<UdpOutput>(std::move(*socket), options.address, std::move(*interface));
 }
 
-// For a host name that does not resolve at the start. It has no receiver until the name does.
-class DeferredUdpOutput final : public Output {
+// The addresses of `host` that a socket with the option `localaddr` can send to.
+Result<std::vector<SocketAddress>> resolve_destination(const std::string& host, const std::string& interface) {
+  return resolve_routed_host(host).map([&](std::vector<SocketAddress> addresses) {
+    if (const std::optional<SocketAddress> local = parse_numeric_host(interface)) {
+      const auto has_other_family = [&](const SocketAddress& other) { return other.is_ipv4() != local->is_ipv4(); };
+      if (!std::ranges::all_of(addresses, has_other_family)) std::erase_if(addresses, has_other_family);
+    }
+    return addresses;
+  });
+}
+
+// For a host name. It has no receiver until the name resolves, and keeps an address for as long as it can send there.
+class NamedUdpOutput final : public Output {
  public:
-  DeferredUdpOutput(const Url& url, UdpOptions options) : remote_(url.host, url.port), options_(std::move(options)) {}
+  // `output` is null if the name has not resolved, and otherwise sends to options.address.
+  NamedUdpOutput(const Url& url, UdpOptions options, std::unique_ptr<Output> output)
+      : remote_(
+            url.host, url.port,
+            [interface = options.interface](const std::string& host) { return resolve_destination(host, interface); }),
+        options_(std::move(options)),
+        output_(std::move(output)) {}
 
   bool is_connected(Instant now) override {
-    if (output_) return true;
+    if (has_address() && !is_failing_) return true;
     remote_.refresh(now);
     const std::optional<SocketAddress> address = remote_.get_address();
-    if (!address) return false;
-    options_.address = *address;
-    output_.emplace(open_resolved_output(options_));
-    return true;
+    if (address && (!has_address() || *address != options_.address)) {
+      options_.address = *address;
+      output_ = nullptr;  // Frees the local port.
+      output_ = open_resolved_output(options_);
+      is_failing_ = false;
+    }
+    return has_address();
   }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
-    if (!output_) return 0;
-    return output_->and_then(
-        [&](const std::unique_ptr<Output>& output) { return output->write(now, deadline, payloads); });
+    if (!output_) return tl::unexpected(output_.error());
+    if (!has_address()) return 0;
+    Result<size_t> count = (*output_)->write(now, deadline, payloads);
+    is_failing_ = count.value_or(0) == 0 && read_monotonic_clock() < deadline;
+    return count;
   }
 
  private:
+  bool has_address() const { return !output_ || *output_ != nullptr; }
+
   RemoteAddress remote_;
   UdpOptions options_;
-  std::optional<Result<std::unique_ptr<Output>>> output_;
+  Result<std::unique_ptr<Output>> output_;
+  bool is_failing_ = false;  // The kernel has refused the last write.
 };
 
 }  // namespace
@@ -147,10 +173,15 @@ class DeferredUdpOutput final : public Output {
 Result<std::unique_ptr<Output>> open_udp_output(Url& url) {
   if (url.host.empty()) return make_error("an output needs the host to send to, as in udp://127.0.0.1:{}", url.port);
   const Result<SocketAddress> address = resolve_address(url.host, url.port);
-  const Result<UdpOptions> options = UdpOptions::read(url, address.value_or(SocketAddress{}));
+  Result<UdpOptions> options = UdpOptions::read(url, address.value_or(SocketAddress{}));
   if (!options) return tl::unexpected(options.error());
-  if (!address) return std::make_unique<DeferredUdpOutput>(url, *options);
-  return open_resolved_output(*options);
+  if (parse_numeric_host(url.host)) return open_resolved_output(*options);
+  if (!address) return std::make_unique<NamedUdpOutput>(url, *options, nullptr);
+  if (!options->interface.empty())
+    options->address.ip = resolve_destination(url.host, options->interface).value_or(std::vector{*address}).front().ip;
+  return open_resolved_output(*options).map([&](std::unique_ptr<Output> output) -> std::unique_ptr<Output> {
+    return std::make_unique<NamedUdpOutput>(url, *options, std::move(output));
+  });
 }
 
 }  // namespace feedrelay

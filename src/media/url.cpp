@@ -172,7 +172,7 @@ std::string Url::to_string() const {
 
 Result<SocketAddress> resolve_address(const std::string& host, uint16_t port) {
   if (host.empty()) return SocketAddress::from_ipv4(INADDR_ANY, port);
-  return resolve_host(host).map([&](const std::vector<SocketAddress>& addresses) {
+  return resolve_routed_host(host).map([&](const std::vector<SocketAddress>& addresses) {
     return SocketAddress{addresses.front().ip, port};
   });
 }

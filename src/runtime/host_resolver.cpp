@@ -3,7 +3,10 @@
 #include <netdb.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <iterator>
 
+#include "runtime/file_descriptor.h"
 #include "runtime/native_address.h"
 
 namespace feedrelay {
@@ -24,14 +27,30 @@ Result<std::vector<SocketAddress>> list_addresses(const std::string& host, int f
   }
   freeaddrinfo(entries);
   // Most encoders and decoders listen on nothing but IPv4.
-  if (std::ranges::any_of(addresses, &SocketAddress::is_ipv4))
-    std::erase_if(addresses, [](const SocketAddress& address) { return !address.is_ipv4(); });
+  std::ranges::stable_partition(addresses, &SocketAddress::is_ipv4);
   return addresses;
+}
+
+// Connecting a UDP socket looks up the route and sends nothing. EACCES is the answer for a broadcast address.
+bool has_route(const SocketAddress& address) {
+  constexpr uint16_t kDiscardPort = 9;
+  const NativeAddress native = NativeAddress::from_address({address.ip, kDiscardPort});
+  const FileDescriptor descriptor(socket(native.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return descriptor.is_open() &&
+         (connect(descriptor.get(), &native.generic, native.get_size()) == 0 || (errno == EACCES && address.is_ipv4()));
 }
 
 }  // namespace
 
 Result<std::vector<SocketAddress>> resolve_host(const std::string& host) { return list_addresses(host, 0); }
+
+Result<std::vector<SocketAddress>> resolve_routed_host(const std::string& host) {
+  return resolve_host(host).map([](const std::vector<SocketAddress>& addresses) {
+    std::vector<SocketAddress> routed_addresses;
+    std::ranges::copy_if(addresses, std::back_inserter(routed_addresses), has_route);
+    return routed_addresses.empty() ? addresses : routed_addresses;
+  });
+}
 
 std::optional<SocketAddress> parse_numeric_host(const std::string& host) {
   const Result<std::vector<SocketAddress>> addresses = list_addresses(host, AI_NUMERICHOST);

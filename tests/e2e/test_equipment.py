@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from local_network import FEEDRELAY, read_events, wait_until
+from local_network import FEEDRELAY, read_events, run_feedrelay, wait_until
 
 INPUT_PORT = 7000
 PEER_PORT = 7002
@@ -103,3 +103,13 @@ def test_an_srt_output_sends_no_old_packet_after_a_suspension(network, live_feed
         network.processes["srt-output"].send_signal(signal.SIGCONT)
         capture.settimeout(30)
         assert int(capture.recv(2048)) > released_number
+
+
+def test_publish_names_the_cause_if_no_subscription_can_start_in_a_short_file(network):
+    network.start_nodes()
+    input_path, events_path = network.directory / "input.ts", network.directory / "publish.jsonl"
+    input_path.write_bytes(b"\x47\x41\x00\x10\x00\x00\x01\xe0".ljust(188, b"\0") * 70)
+    options = ["--profile", network.grant_profile("venue", "--venue", "stadium"), "--events", events_path]
+    options += ["--input", input_path, "--spool-dir", network.directory / "spool"]
+    assert "no subscription could start" in run_feedrelay("publish", "--feed", "feed-0", *options).stderr
+    assert "keyframe" in read_events(events_path, "no_start_point")[0]["reason"]

@@ -21,9 +21,11 @@ struct FakeOutput final : Output {
   std::function<void()> on_write = [] {};
   std::vector<int> start_sequences;
   uint64_t dropped_count = 0;
+  uint64_t possible_drop_count = 0;
 
   bool is_connected(Instant /*now*/) override { return has_receiver; }
   uint64_t get_dropped_count() const override { return dropped_count; }
+  DropBounds get_drop_bounds() const override { return {dropped_count, possible_drop_count}; }
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
     start_sequences.push_back(payloads[0][0]);
     return write_continuation(now, deadline, payloads);
@@ -169,6 +171,14 @@ TEST_F(DeliveryTest, ReportsWhatTheOutputGivesUpAfterTheRelease) {
   output_.dropped_count = 1;
   EXPECT_THAT(finish_delivery(), ElementsAre("started", "output_packets_dropped", "delivery_record"));
   EXPECT_EQ(last_event_["dropped_packets"], 1);
+}
+
+TEST_F(DeliveryTest, ReportsPossibleDropsApartFromCertainOnes) {
+  release_packet(0ms, 0);
+  output_.possible_drop_count = 2;
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "output_drops_possible", "delivery_record"));
+  EXPECT_EQ(last_event_["certain_drops"], 0);
+  EXPECT_EQ(last_event_["possible_drops"], 2);
 }
 
 TEST_F(DeliveryTest, ReportsNoGapWhenTheReceiverLeavesDuringAWrite) {

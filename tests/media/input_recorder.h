@@ -28,6 +28,7 @@ class InputRecorder final : public InputListener {
   }
   void on_discard(Instant /*now*/, uint64_t count, const std::string& /*reason*/) override { discard_count += count; }
   void on_loss(Instant /*now*/, uint64_t count) override { lost_count += count; }
+  void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) override { ++unknown_loss_count; }
   void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
 
   Input& get_input() { return *input_; }
@@ -47,6 +48,7 @@ class InputRecorder final : public InputListener {
   std::vector<Instant> arrival_times;
   std::vector<size_t> overflow_indexes;  // Of the payloads that follow an overflow.
   uint64_t lost_count = 0;
+  uint64_t unknown_loss_count = 0;
   uint64_t discard_count = 0;
   std::optional<Result<>> end_result;
 

@@ -225,5 +225,37 @@ TEST(KeyframeMarker, LimitsTheHoldByTheDelay) {
   EXPECT_EQ(get_hold_limit(320ms), 10ms);
 }
 
+// Two programs, with a PAT every 5 frames. Keyframes are at frame 20 and 45 of every 50. The first program has video
+// while `has_first_video(frame)`, and its PMT from `first_pmt_frame` on.
+std::vector<int> mark_two_programs(int frame_count, int first_pmt_frame,
+                                   const std::function<bool(int frame)>& has_first_video) {
+  std::vector<Buffer> payloads(static_cast<size_t>(frame_count));
+  for (int frame = 0; frame < frame_count; ++frame) {
+    Buffer& payload = payloads[static_cast<size_t>(frame)];
+    if (frame % 5 == 0) {
+      payload = concatenate({build_pat(2), build_pmt(PMT_STREAMTYPE_VIDEO_AVC, 176, 1),
+                             frame >= first_pmt_frame ? build_pmt(PMT_STREAMTYPE_VIDEO_AVC) : Buffer()});
+    }
+    const auto build_picture = [&](uint16_t pid, int keyframe_offset) {
+      return build_ts_unit(pid,
+                           build_pes({kH264Sps, frame % 50 == keyframe_offset ? kH264IdrSlice : kH264PredictedSlice}));
+    };
+    payload = concatenate({payload, build_picture(kVideoPid + kProgramPidStep, 45),
+                           has_first_video(frame) ? build_picture(kVideoPid, 20) : Buffer()});
+  }
+  return run_marker(payloads, 20ms, 500ms).marked_indexes;
+}
+
+TEST(KeyframeMarker, FollowsTheFirstProgramOfThePatWhicheverPmtArrivesFirst) {
+  const auto has_video = [](int) { return true; };
+  EXPECT_THAT(mark_two_programs(150, 0, has_video), ElementsAre(20, 70, 120));
+  EXPECT_THAT(mark_two_programs(150, 50, has_video), ElementsAre(45, 70, 120));
+}
+
+TEST(KeyframeMarker, FollowsTheNextProgramWhileTheFirstOnesVideoIsAbsent) {
+  EXPECT_THAT(mark_two_programs(200, 0, [](int frame) { return frame >= 110; }), ElementsAre(45, 95, 120, 170));
+  EXPECT_THAT(mark_two_programs(350, 0, [](int frame) { return frame < 30; }), ElementsAre(20, 295, 345));
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -13,10 +13,10 @@ namespace feedrelay {
 inline bool run_shell(const std::string& command) { return std::system(command.c_str()) == 0; }
 
 // Returns true in a private network namespace. Otherwise runs the current test again in one, and returns false.
-inline bool enter_network_namespace() {
+inline bool enter_network_namespace(const std::string& unshare_options = "") {
   if (secure_getenv("FEEDRELAY_TEST_HAS_PRIVATE_NETWORK") != nullptr) return true;
   const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
-  const std::string prefix = "FEEDRELAY_TEST_HAS_PRIVATE_NETWORK=1 unshare --map-root-user --net";
+  const std::string prefix = "FEEDRELAY_TEST_HAS_PRIVATE_NETWORK=1 unshare --map-root-user --net " + unshare_options;
   if (!run_shell(prefix + " true")) {
     [] { GTEST_SKIP() << "the host does not allow network namespaces"; }();
     return false;

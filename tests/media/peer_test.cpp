@@ -265,17 +265,51 @@ TEST(SrtInput, MarksAnOverflowIfItsConnectionBreaksAroundAStall) {
 }
 
 // An open bug: each connection numbers its packets from a random start.
-TEST(SrtInput, CountsThePacketsThatAreLostBetweenTwoConnections) {
+TEST(SrtInput, ReportsALossOfUnknownSizeBetweenTwoConnections) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener"));
   LossyForwarder forwarder(port);
   const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
   ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  EXPECT_EQ(recorder.unknown_loss_count, 0);
   forwarder.is_cut = true;
   ASSERT_EQ(write_payloads(*output, std::vector(1000, kFirstPayload)), 1000);
   ASSERT_TRUE(send_until_received(*open_test_output(format_srt_url(port, "")), kSecondPayload, recorder));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recorder.lost_count, 1000), "lost_count");
+  EXPECT_EQ(recorder.unknown_loss_count, 1);
 }
+
+TEST(SrtInput, CountsTheLostFirstMessagesOfAConnection) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener"));
+  LossyForwarder forwarder(port);
+  forwarder.dropped_last_byte = 1;
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), ""));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  ASSERT_EQ(write_payloads(*output, {Buffer(1316, 1), Buffer(1316, 1), Buffer(1316, 2)}), 3);
+  ASSERT_TRUE(recorder.wait_for_packets(1));
+  EXPECT_EQ(recorder.lost_count, 2);
+}
+
+// Each message is two packets, of 1,056 and 260 bytes. The forwarder drops the first of one message.
+void expect_recovery_from_lost_fragment(bool is_input_listener) {
+  const uint16_t port = find_free_port();
+  LossyForwarder forwarder(port);
+  forwarder.dropped_last_byte = 1;
+  const std::string listener_url = format_srt_url(port, "mode=listener&mss=1100");
+  const std::string caller_url = format_srt_url(forwarder.get_port(), "");
+  InputRecorder recorder(is_input_listener ? listener_url : caller_url);
+  const std::unique_ptr<Output> output = open_test_output(is_input_listener ? caller_url : listener_url);
+  ASSERT_TRUE(send_until_received(*output, Buffer(1316, 2), recorder));
+  ASSERT_EQ(write_payloads(*output, {Buffer(1316, 1)}), 1);
+  ASSERT_TRUE(send_until_received(*output, Buffer(1316, 3), recorder));
+  EXPECT_GT(forwarder.drop_count, 0);
+  EXPECT_GT(recorder.lost_count, 0);
+  EXPECT_EQ(recorder.unknown_loss_count, 1);
+}
+
+TEST(SrtInput, AListenerContinuesAfterTheLossOfAPartOfAMessage) { expect_recovery_from_lost_fragment(true); }
+
+TEST(SrtInput, ACallerContinuesAfterTheLossOfAPartOfAMessage) { expect_recovery_from_lost_fragment(false); }
 
 TEST(SrtInput, CountsNoLossForAPacketThatFecRebuilds) {
   const uint16_t port = find_free_port();
@@ -452,6 +486,8 @@ void expect_count_of_decoder_drops(std::string_view query) {
   ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
   ASSERT_TRUE(output->finish());
   EXPECT_GE(output->get_dropped_count(), 3);
+  EXPECT_GE(output->get_drop_bounds().possible_count, 3);
+  EXPECT_EQ(output->get_drop_bounds().certain_count, 0);
 }
 
 TEST(SrtOutput, CountsAPacketThatItsDecoderGivesUp) { expect_count_of_decoder_drops("snddropdelay=-1"); }
@@ -474,6 +510,7 @@ TEST(SrtOutput, CountsThePacketsThatLibsrtGivesUp) {
     return output->get_dropped_count() >= 1000;
   }));
   EXPECT_LE(output->get_dropped_count(), written_count);
+  EXPECT_GT(output->get_drop_bounds().certain_count, 0);
 }
 
 }  // namespace

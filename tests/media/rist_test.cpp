@@ -49,28 +49,16 @@ class RistTest : public testing::Test {
         << recorder.payloads.size() << " packets arrived, and " << recorder.lost_count << " count as lost";
   }
 
-  // The timestamps step back by 30 s. Asserts that `lost_count` is exactly the number of packets that did not arrive.
-  void measure_loss_at_timestamp_step(uint64_t& lost_count) const {
-    constexpr uint64_t kPacketCount = 20;
-    InputRecorder recorder(get_listener_url("buffer=600"));
-    const std::unique_ptr<RistSender> sender = start_sender(port_, "", 2);
-    ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
-    uint64_t sequence = 0;
-    const auto send_packet = [&] {
-      Buffer payload(188);
-      store_integer(payload.data(), sequence);
-      sender->send_payload(sequence, read_monotonic_clock() + (sequence < 10 ? 30s : 0s), payload);
-      ++sequence;
-    };
-    while (sequence < kPacketCount) send_packet();
-    recorder.run_until([&] { return recorder.payloads.size() == kPacketCount; }, 1500ms);
-    // A loss is counted when a later packet is released.
-    ASSERT_TRUE(recorder.run_until([&] {
-      send_packet();
-      return recorder.payloads.size() > kPacketCount;
-    }));
-    lost_count = recorder.lost_count;
-    ASSERT_EQ(recorder.payloads.size() + lost_count, load_integer<uint64_t>(recorder.payloads.back().data()) + 1);
+  // Sends 20 packets, whose timestamps differ from the time of transmission by `get_offset(index)`.
+  static void expect_no_loss(InputRecorder& recorder, RistSender& sender,
+                             const std::function<Duration(size_t index)>& get_offset) {
+    ASSERT_TRUE(recorder.run_until([&] { return sender.get_response_time() != kLongAgo; }));
+    const std::vector<Buffer> payloads = create_numbered_payloads(20);
+    for (size_t index = 0; index < payloads.size(); ++index)
+      sender.send_payload(index, read_monotonic_clock() + 1h + get_offset(index), payloads[index]);
+    recorder.run_until([&] { return recorder.payloads.size() >= payloads.size(); }, 10s);
+    EXPECT_TRUE(recorder.payloads == payloads && recorder.lost_count == 0)
+        << recorder.payloads.size() << " packets arrived, and " << recorder.lost_count << " count as lost";
   }
 
   const uint16_t port_ = find_free_port();
@@ -163,12 +151,24 @@ TEST_F(RistTest, AnInputIgnoresTheCopiesOfReleasedPackets) {
   EXPECT_TRUE(recorder.payloads == payloads);
 }
 
-// Open bug: librist takes the packets after the step for late ones. Under load, about 1% of the trials lose none.
+Duration get_step_back_offset(size_t index) { return index < 10 ? 30s : 0s; }
+
 TEST_F(RistTest, AnInputLosesNothingAtAStepBackOfTheTimestampsAlone) {
-  uint64_t lost_count = 0;
-  for (int trial = 0; trial < 5 && lost_count == 0; ++trial)
-    ASSERT_NO_FATAL_FAILURE(measure_loss_at_timestamp_step(lost_count));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  InputRecorder recorder(get_listener_url("buffer=600"));
+  expect_no_loss(recorder, *start_sender(port_, "", 2), get_step_back_offset);
+}
+
+TEST_F(RistTest, AnEncryptedCallerLosesNothingAtAStepBackOfTheTimestampsAlone) {
+  InputRecorder recorder(get_caller_url("secret=abc&buffer=600"));
+  Url url = Url::parse(get_listener_url("secret=abc")).value();
+  expect_no_loss(recorder, *RistSender::start(RistOptions::read(url, RistRole::kOutput).value(), 2).value(),
+                 get_step_back_offset);
+}
+
+TEST_F(RistTest, ASimpleInputLosesNothingWithTheTimestampsOfReorderedPictures) {
+  InputRecorder recorder(get_listener_url("profile=simple&buffer=600"));
+  expect_no_loss(recorder, *start_sender(port_, "profile=simple", 2),
+                 [](size_t index) { return index % 3 == 0 ? 2s : 0s; });
 }
 
 // librist discards what it has held for twice its buffer.

@@ -63,27 +63,33 @@ inline Buffer finish_section(uint16_t pid, Buffer section, size_t part_size) {
   return build_ts_unit(pid, concatenate({{0}, section}), false, part_size);
 }
 
-inline Buffer build_pat() {
+// The PIDs of the second program, and so on, are each this much higher.
+inline constexpr uint16_t kProgramPidStep = 0x10;
+
+inline Buffer build_pat(uint16_t program_count = 1) {
   Buffer section(PSI_MAX_SIZE);
   pat_init(section.data());
-  pat_set_length(section.data(), PAT_PROGRAM_SIZE);
-  patn_set_program(&section[PAT_HEADER_SIZE], 1);
-  patn_set_pid(&section[PAT_HEADER_SIZE], kPmtPid);
+  pat_set_length(section.data(), program_count * PAT_PROGRAM_SIZE);
+  for (uint16_t index = 0; index < program_count; ++index) {
+    patn_set_program(&section[PAT_HEADER_SIZE + index * PAT_PROGRAM_SIZE], index + 1);
+    patn_set_pid(&section[PAT_HEADER_SIZE + index * PAT_PROGRAM_SIZE], kPmtPid + index * kProgramPidStep);
+  }
   return finish_section(0, section, 176);
 }
 
 // An audio stream, and a stream of `stream_type` on kVideoPid.
-inline Buffer build_pmt(uint8_t stream_type, size_t part_size = 176) {
+inline Buffer build_pmt(uint8_t stream_type, size_t part_size = 176, uint16_t program_index = 0) {
+  const auto pid_offset = static_cast<uint16_t>(program_index * kProgramPidStep);
   Buffer section(PSI_MAX_SIZE);
   pmt_init(section.data());
   pmt_set_length(section.data(), 2 * PMT_ES_SIZE);
-  pmt_set_program(section.data(), 1);
+  pmt_set_program(section.data(), program_index + 1);
   pmt_set_desclength(section.data(), 0);
   pmtn_set_streamtype(&section[PMT_HEADER_SIZE], PMT_STREAMTYPE_AUDIO_ADTS);
-  pmtn_set_pid(&section[PMT_HEADER_SIZE], kAudioPid);
+  pmtn_set_pid(&section[PMT_HEADER_SIZE], kAudioPid + pid_offset);
   pmtn_set_streamtype(&section[PMT_HEADER_SIZE + PMT_ES_SIZE], stream_type);
-  pmtn_set_pid(&section[PMT_HEADER_SIZE + PMT_ES_SIZE], kVideoPid);
-  return finish_section(kPmtPid, section, part_size);
+  pmtn_set_pid(&section[PMT_HEADER_SIZE + PMT_ES_SIZE], kVideoPid + pid_offset);
+  return finish_section(kPmtPid + pid_offset, section, part_size);
 }
 
 // Surrounds each packet of `stream` with the extra bytes of `packet_size`.
