@@ -4,6 +4,7 @@
 
 #include "archive/directories.h"
 #include "cli/process_setup.h"
+#include "media/rtp_step.h"
 #include "monitoring/node_monitor.h"
 #include "monitoring/resource_report.h"
 #include "monitoring/uplink_report.h"
@@ -264,7 +265,9 @@ Instant PublishSession::publish_packets(Instant now) {
     if (packet.payload.size() > kMaxUnsplitPayloadBytes) warn_of_splitting(packet.payload.size());
     const bool is_content = packet.arrival_time <= inputs_.get_content_time();
     const Result<> added = publisher_.add_input(
-        now, {packet.arrival_time, packet.payload, packet.is_keyframe, is_content, packet.follows_overflow});
+        now, {packet.arrival_time, packet.payload, packet.is_keyframe, is_content, packet.follows_overflow,
+              packet.follows_encoder_switch, get_rtp_step(last_rtp_header_, packet)});
+    last_rtp_header_ = packet.rtp;
     if (!added) reject_packet(now, added.error().message);
   }
   marked_packets_.clear();
@@ -275,8 +278,16 @@ Instant PublishSession::publish_packets(Instant now) {
 void PublishSession::write_held_packets(Instant now) {
   while (const std::optional<HeldPacket> held = inputs_.reserve_held_packet(publisher_.get_written_ahead_count())) {
     const InputPacket& packet = *held->packet;
-    const PublisherInput input{packet.arrival_time, packet.payload, packet.is_keyframe, true, packet.follows_overflow};
+    if (publisher_.get_written_ahead_count() == 0) ahead_rtp_header_ = last_rtp_header_;
+    const PublisherInput input{packet.arrival_time,
+                               packet.payload,
+                               packet.is_keyframe,
+                               true,
+                               packet.follows_overflow,
+                               packet.follows_encoder_switch,
+                               get_rtp_step(ahead_rtp_header_, packet)};
     if (!publisher_.write_ahead(now, input, held->is_keyframe_final)) return;
+    ahead_rtp_header_ = packet.rtp;
   }
 }
 

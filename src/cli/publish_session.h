@@ -67,6 +67,9 @@ class PublishSession {
   UdpNetwork* saver_network_ = nullptr;
   std::optional<AbandonedSpoolSaver> abandoned_spool_saver_;
   InputPackets marked_packets_;
+  // Of the last packets that the publisher has taken and has written ahead.
+  std::optional<RtpHeader> last_rtp_header_;
+  std::optional<RtpHeader> ahead_rtp_header_;
   Sample sample_;
   Instant predecessor_stopping_time_ = kLongAgo;  // When an ingest last reported a stopping predecessor.
   bool was_accepted_ = false;                     // As the active publisher or as the standby.

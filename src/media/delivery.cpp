@@ -62,7 +62,10 @@ void Delivery::on_late_packet(Duration lateness) {
 void Delivery::on_epoch_changed(Instant now, EpochId epoch) {
   flush_queue(now);
   spdlog::info("{}the feed's publisher has restarted, or its standby has taken over", log_prefix_);
-  events_.write_event("epoch_changed", {{"epoch", static_cast<uint64_t>(epoch)}});
+  const JoinFlags flags = std::exchange(join_flags_, {});
+  events_.write_event("epoch_changed", {{"epoch", static_cast<uint64_t>(epoch)},
+                                        {"join", get_join_name(flags.get_join())},
+                                        {"tail_unknown", flags.is_tail_unknown()}});
 }
 
 void Delivery::on_signal_changed(Instant /*now*/, bool has_signal) {

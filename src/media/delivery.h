@@ -38,6 +38,7 @@ class Delivery final : public ReleaseListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
+  void on_epoch_join(JoinFlags flags) override { join_flags_ = flags; }
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override;
@@ -98,6 +99,7 @@ class Delivery final : public ReleaseListener {
   std::vector<Bytes> payloads_;
   std::vector<PacketHeader> headers_;  // Of payloads_.
   std::optional<Gap> pending_gap_;
+  JoinFlags join_flags_;  // Of the next change of epoch.
   Instant retry_time_ = kLongAgo;
   bool is_connected_ = true;
   bool awaits_keyframe_ = false;

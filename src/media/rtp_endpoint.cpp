@@ -157,11 +157,12 @@ class RtpOutput final : public Output {
       if (headers.empty()) {
         rtp_set_seqnum(buffer.data(), static_cast<uint16_t>(next_sequence_ + index));
         rtp_set_timestamp(buffer.data(), to_rtp_timestamp(now.time_since_epoch()));
+        rtp_set_int_ssrc(buffer.data(), source_id_);
       } else {
         rtp_set_seqnum(buffer.data(), numbering_.assign_sequence(headers[index]));
         rtp_set_timestamp(buffer.data(), to_rtp_timestamp(headers[index].timestamp.time_since_epoch()));
+        rtp_set_int_ssrc(buffer.data(), get_rtp_source_id(source_id_, headers[index].epoch));
       }
-      rtp_set_int_ssrc(buffer.data(), source_id_);
       buffer.insert(buffer.end(), payloads[index].begin(), payloads[index].end());
       datagrams_.emplace_back(buffer);
     }

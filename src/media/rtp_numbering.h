@@ -15,6 +15,9 @@ inline uint32_t to_rtp_timestamp(Duration time) {
   return static_cast<uint32_t>(std::chrono::duration_cast<RtpTicks>(microseconds).count());
 }
 
+// The SSRC of the packets of `epoch`, in a feed whose name gives `feed_source_id`.
+uint32_t get_rtp_source_id(uint32_t feed_source_id, EpochId epoch);
+
 class RtpNumbering {
  public:
   // Call it in stream order; a packet may be repeated. A gap of the feed is a gap of the numbers.
@@ -24,7 +27,7 @@ class RtpNumbering {
 
  private:
   std::optional<EpochId> epoch_;
-  uint16_t offset_ = 0;  // Not zero if the epoch would have stepped back.
+  uint16_t offset_ = 0;  // Not zero if the epoch would have stepped back within one source.
   uint16_t next_sequence_ = 0;
   uint64_t skipped_count_ = 0;  // Since the last packet.
 };

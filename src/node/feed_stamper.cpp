@@ -243,13 +243,13 @@ void FeedStamper::update_feed(Instant now) {
   epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
 }
 
-EpochId FeedStamper::draw_epoch_id(std::optional<uint16_t> rtp_sequence) {
+EpochId FeedStamper::draw_epoch_id(std::optional<RtpPosition> rtp_position) {
   const uint64_t bits = random_.draw_bits();
   return make_epoch_id(options_.feed,
-                       rtp_sequence ? set_rtp_sequence(bits, options_.first_sequence, *rtp_sequence) : bits);
+                       rtp_position ? set_rtp_position(bits, options_.first_sequence, *rtp_position) : bits);
 }
 
-void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
+void FeedStamper::start_epoch(Instant now, std::optional<RtpPosition> rtp_position, Duration clock_offset,
                               std::optional<EpochJoin> join, const std::optional<EpochCut>& cut,
                               const std::optional<EpochCut>& inherited_cut) {
   if (!feed_.get_epochs().empty()) epoch_limiter_.add_change(now);
@@ -258,7 +258,7 @@ void FeedStamper::start_epoch(Instant now, std::optional<uint16_t> rtp_sequence,
   ahead_times_.clear();
   drain_request_time_ = kLongAgo;
   const Duration clock_step = clock_offset - epoch_.get_clock_offset();
-  epoch_ = {draw_epoch_id(rtp_sequence), options_.first_sequence, clock_offset, cut, inherited_cut};
+  epoch_ = {draw_epoch_id(rtp_position), options_.first_sequence, clock_offset, cut, inherited_cut};
   if (join) {
     linker_.continue_epoch(epoch_.get_id(), options_.first_sequence, clock_step, *join);
   } else {
@@ -277,20 +277,20 @@ void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
   set_checkpoint({epoch_.get_id(), options_.first_sequence, epoch_.get_timestamp(time), time, fingerprint});
 }
 
-void FeedStamper::replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence, const std::optional<EpochCut>& cut,
-                                const std::optional<EpochCut>& inherited_cut) {
+void FeedStamper::replace_epoch(Instant now, std::optional<RtpPosition> rtp_position,
+                                const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut) {
   ++input_run_;
   pacer_.reset();
   feed_ = Feed(options_.feed, feed_.get_parameters());
-  start_epoch(now, rtp_sequence, epoch_.get_clock_offset(), std::nullopt, cut, inherited_cut);
+  start_epoch(now, rtp_position, epoch_.get_clock_offset(), std::nullopt, cut, inherited_cut);
   reset_checkpoints(std::max(input_time_, environment_.start_time), input_fingerprint_);
   previous_epoch_.reset();
 }
 
-void FeedStamper::restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence) {
+void FeedStamper::restart_epoch(Instant now, std::optional<RtpPosition> rtp_position) {
   const EpochId restarted_epoch = epoch_.get_id();
   update_feed(now);
-  replace_epoch(now, rtp_sequence);
+  replace_epoch(now, rtp_position);
   previous_epoch_ = restarted_epoch;
 }
 
@@ -338,7 +338,7 @@ EpochCut FeedStamper::cut_epoch(Instant now, Duration step) {
 
 bool FeedStamper::skip_rtp_sequences(Instant now, uint16_t count) {
   if (!can_end_epoch(now) || !drain_ahead_packets(now)) return false;
-  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end() + count), epoch_.get_clock_offset(),
+  start_epoch(now, get_rtp_position(epoch_.get_id(), epoch_.get_published_end() + count), epoch_.get_clock_offset(),
               EpochJoin::kExact, cut_epoch(now, 0s));
   return true;
 }
@@ -356,7 +356,7 @@ void FeedStamper::step_clock(Instant now, Duration step) {
     if (epoch_.get_first_arrival_time() != kLongAgo) last_arrival_time_ += 1ns;
     feed_ = Feed(options_.feed, feed_.get_parameters());
   }
-  start_epoch(now, get_rtp_sequence(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step,
+  start_epoch(now, get_rtp_position(epoch_.get_id(), epoch_.get_published_end()), epoch_.get_clock_offset() + step,
               EpochJoin::kExact, cut);
 }
 
@@ -375,7 +375,7 @@ void FeedStamper::end_epoch_at_overflow(Instant now, Instant resume_time) {
                      .timestamp = epoch_.get_timestamp(last_arrival_time_),
                      .successor_start = epoch_.get_timestamp(resume_time - 1ns),
                      .takeover_time = epoch_.get_timestamp(now)};
-  start_epoch(now, get_rtp_sequence(cut.epoch, cut.end), epoch_.get_clock_offset(), EpochJoin::kNewStream, cut);
+  start_epoch(now, get_rtp_position(cut.epoch, cut.end), epoch_.get_clock_offset(), EpochJoin::kNewStream, cut);
 }
 
 void FeedStamper::discard_superseded_packets(Instant time) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "base/rtp_sequence.h"
 #include "base/token_bucket.h"
 #include "node/epoch_limiter.h"
 #include "node/epoch_linker.h"
@@ -69,11 +70,11 @@ class FeedStamper {
   // No packet follows.
   void finish() { is_finished_ = true; }
 
-  // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_sequence` is the number of its first packet.
-  void replace_epoch(Instant now, std::optional<uint16_t> rtp_sequence = {}, const std::optional<EpochCut>& cut = {},
+  // Starts an epoch in an empty feed, which no ingest may be pulling. `rtp_position` is that of its first packet.
+  void replace_epoch(Instant now, std::optional<RtpPosition> rtp_position = {}, const std::optional<EpochCut>& cut = {},
                      const std::optional<EpochCut>& inherited_cut = {});
   // As replace_epoch, for an epoch that ingests may have accepted.
-  void restart_epoch(Instant now, std::optional<uint16_t> rtp_sequence);
+  void restart_epoch(Instant now, std::optional<RtpPosition> rtp_position);
   // Starts the empty current epoch with the entries of `history` that can still air, and those that no epoch has.
   void stamp_remaining_input(Instant now, const InputHistory& history);
   void set_checkpoint(const Checkpoint& checkpoint) { first_checkpoint_ = checkpoint_ = checkpoint; }
@@ -94,9 +95,9 @@ class FeedStamper {
   void write_paced_input(Instant now);
   // False until the packets that were written ahead are stamped. No more are written meanwhile.
   bool drain_ahead_packets(Instant now);
-  EpochId draw_epoch_id(std::optional<uint16_t> rtp_sequence);
+  EpochId draw_epoch_id(std::optional<RtpPosition> rtp_position);
   // `join` is empty if the epoch does not continue the current one's input.
-  void start_epoch(Instant now, std::optional<uint16_t> rtp_sequence, Duration clock_offset,
+  void start_epoch(Instant now, std::optional<RtpPosition> rtp_position, Duration clock_offset,
                    std::optional<EpochJoin> join, const std::optional<EpochCut>& cut,
                    const std::optional<EpochCut>& inherited_cut = {});
   void link_packet(Sequence sequence, Instant arrival_time, const PublisherInput& input);

@@ -37,7 +37,7 @@ std::optional<PredecessorEnd> PredecessorTracker::find_spooled_end() const {
   return PredecessorEnd{spool->last_position->epoch, spool->last_position->end, spool->last_timestamp};
 }
 
-std::optional<uint16_t> PredecessorTracker::find_next_rtp_sequence() const {
+std::optional<RtpPosition> PredecessorTracker::find_next_rtp_position() const {
   const std::optional<LastPacket> last = find_last_packet();
   std::optional<PredecessorEnd> end = last ? std::optional(last->position) : std::nullopt;
   // If the nodes that had the last packets have failed, the numbers skip some, and use none twice.
@@ -48,7 +48,7 @@ std::optional<uint16_t> PredecessorTracker::find_next_rtp_sequence() const {
     end->end += reply->max_unannounced_count;
   }
   if (!end) end = find_spooled_end();
-  return end ? std::optional(get_rtp_sequence(end->epoch, end->end)) : std::nullopt;
+  return end ? std::optional(get_rtp_position(end->epoch, end->end)) : std::nullopt;
 }
 
 bool PredecessorTracker::is_on_air() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/rtp_sequence.h"
 #include "node/epoch_linker.h"
 #include "node/handover.h"
 #include "node/publisher_session.h"
@@ -20,7 +21,7 @@ class PredecessorTracker {
 
   // The last packet that any ingest has from another publisher.
   std::optional<LastPacket> find_last_packet() const;
-  std::optional<uint16_t> find_next_rtp_sequence() const;
+  std::optional<RtpPosition> find_next_rtp_position() const;
   // True if an ingest keeps this publisher out because it hears that one.
   bool is_on_air() const;
   // As Publisher::is_predecessor_stopping.

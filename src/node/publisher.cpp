@@ -355,8 +355,8 @@ class Publisher::State final : public FeedProvider {
     if (awaits_numbering_ && !needs_comparison) start_numbering(now);
     awaits_numbering_ = false;
     // The numbering may have timed out, or the predecessor has sent more packets since.
-    const std::optional<uint16_t> rtp_sequence = predecessor_.find_next_rtp_sequence();
-    const bool is_misnumbered = options_.continues_rtp_sequence && rtp_sequence && rtp_sequence != first_rtp_sequence_;
+    const std::optional<RtpPosition> rtp_position = predecessor_.find_next_rtp_position();
+    const bool is_misnumbered = options_.continues_rtp_sequence && rtp_position && rtp_position != first_rtp_position_;
     // A restarted ingest learns of the predecessor only after its acceptance.
     const std::optional<LastPacket> last = predecessor_.find_last_packet();
     predecessor_.follow_packet(last);
@@ -365,7 +365,7 @@ class Publisher::State final : public FeedProvider {
     const bool has_overlap =
         needs_comparison || ((options_.continues_rtp_sequence || needs_new_epoch_) && has_run_beside_predecessor());
     if ((std::exchange(needs_new_epoch_, false) || is_misnumbered || has_overlap) && !scheduler_.is_draining()) {
-      stamper_.restart_epoch(now, rtp_sequence);
+      stamper_.restart_epoch(now, rtp_position);
       awaits_handover_ = has_overlap;
       if (!has_overlap) stamper_.stamp_remaining_input(now, history_);
       announce_epoch();
@@ -443,8 +443,8 @@ class Publisher::State final : public FeedProvider {
 
   void start_numbering(Instant now) {
     awaits_numbering_ = false;
-    first_rtp_sequence_ = predecessor_.find_next_rtp_sequence();
-    if (first_rtp_sequence_) stamper_.restart_epoch(now, first_rtp_sequence_);
+    first_rtp_position_ = predecessor_.find_next_rtp_position();
+    if (first_rtp_position_) stamper_.restart_epoch(now, first_rtp_position_);
     if (predecessor_.is_on_air()) linker_.raise_role(EpochRole::kRefused);
     stamper_.stamp_remaining_input(now, history_);
     tentative_.discard_waiting_input();
@@ -528,13 +528,13 @@ class Publisher::State final : public FeedProvider {
 
   // Subscribers may have released packets after an old cut. Only in the same stream can they skip as many of this
   // epoch.
-  std::optional<uint16_t> choose_rtp_sequence(Instant now, const Takeover& takeover) const {
+  std::optional<RtpPosition> choose_rtp_position(Instant now, const Takeover& takeover) const {
     const std::optional<EpochCut>& cut = takeover.cut;
     const std::optional<LastPacket> predecessor = predecessor_.find_last_packet();
     const bool is_past_cut = cut && !cut->is_seamless &&
                              now - takeover.checkpoint.time > stamper_.get_delay() * 2 / 3 && predecessor &&
                              predecessor->position.epoch == cut->epoch && predecessor->position.end > cut->end;
-    return cut && !is_past_cut ? get_rtp_sequence(cut->epoch, cut->end) : predecessor_.find_next_rtp_sequence();
+    return cut && !is_past_cut ? get_rtp_position(cut->epoch, cut->end) : predecessor_.find_next_rtp_position();
   }
 
   Handover describe_takeover(const Takeover& takeover) const {
@@ -560,7 +560,7 @@ class Publisher::State final : public FeedProvider {
       cut->successor_start = stamper_.get_epoch().get_timestamp(takeover.start_time);
       cut->takeover_time = stamper_.get_epoch().get_timestamp(now);
     }
-    stamper_.replace_epoch(now, choose_rtp_sequence(now, takeover), cut,
+    stamper_.replace_epoch(now, choose_rtp_position(now, takeover), cut,
                            cut ? standby_->find_inherited_cut(*cut) : std::nullopt);
     // If this publisher fails before it airs, the next one cuts the same epoch.
     if (cut) stamper_.set_checkpoint(takeover.checkpoint);
@@ -684,7 +684,7 @@ class Publisher::State final : public FeedProvider {
   EpochLinker& linker_ = stamper_.get_linker();
 
   bool awaits_numbering_ = options_.continues_rtp_sequence && !options_.is_standby;
-  std::optional<uint16_t> first_rtp_sequence_;  // If the ingests have named one.
+  std::optional<RtpPosition> first_rtp_position_;  // If the ingests have named one.
   bool needs_new_epoch_ = false;
   bool awaits_handover_ = false;           // The epoch is empty until the input is known to have passed it.
   Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.

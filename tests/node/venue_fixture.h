@@ -227,6 +227,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   uint16_t get_rtp_step(size_t index) const {
     const PacketHeader& header = releases_.at(index).header;
     const PacketHeader& previous = releases_.at(index - 1).header;
+    EXPECT_EQ(get_rtp_position(header.epoch, 0).source_index, get_rtp_position(previous.epoch, 0).source_index);
     return get_rtp_sequence(header.epoch, header.sequence) - get_rtp_sequence(previous.epoch, previous.sequence);
   }
 
