@@ -21,6 +21,20 @@ constexpr Duration kIdleTimeout = 2s;
 constexpr std::array<uint8_t, 8> kTunnelHeader{
     0, 0x08, kReducedOverheadProtocol >> 8, kReducedOverheadProtocol & 0xff, 0x07, 0xb3, 0x07, 0xb0};
 constexpr size_t kMaxPacketBytes = 9000;
+constexpr uint8_t kReceiverReportType = 201;
+constexpr uint8_t kSourceDescriptionType = 202;
+
+// librist signs its reports with the sender's own SSRC. A sender that follows RFC 3550, section 8.2, as GStreamer does,
+// takes that for a collision, and changes its SSRC after every report. This gives the reports another one.
+Buffer replace_reporter_ssrc(Bytes compound_packet) {
+  Buffer result(compound_packet.begin(), compound_packet.end());
+  for (size_t offset = 0; offset + 8 <= result.size();
+       offset += 4 + 4 * size_t{ntohs(load_integer<uint16_t>(&result[offset + 2]))}) {
+    if (result[offset + 1] == kReceiverReportType || result[offset + 1] == kSourceDescriptionType)
+      result[offset + 4] ^= 0x80;
+  }
+  return result;
+}
 
 }  // namespace
 
@@ -67,7 +81,8 @@ void RistSimpleProxy::forward_to_sender(const Flow& flow) const {
     for (const Datagram& datagram : datagrams) {
       const Bytes packet = remove_tunnel_header({datagram.body.data(), datagram.get_size()});
       if (packet.empty()) continue;
-      const Datagram reply{packet};
+      const Buffer report = replace_reporter_ssrc(packet);
+      const Datagram reply{report};
       for (const auto& [route, time] : flow.rtcp_times) send_until_error(rtcp_socket_, route, {&reply, 1});
     }
   });

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "media/rist_context.h"
+#include "media/rist_tunnel.h"
 #include "tests/media/input_recorder.h"
 #include "tests/media/lossy_forwarder.h"
 #include "tests/media/process_stall.h"
@@ -366,6 +367,25 @@ TEST_F(RistTest, ASenderSendsNoExpiredPacketAfterASuspension) {
                               200ms);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_expired_packet), "has_expired_packet");
+}
+
+TEST_F(RistTest, ASimpleInputDoesNotReportWithTheSsrcOfItsSender) {
+  constexpr uint32_t kFlowId = 0x1234'5678;
+  InputRecorder recorder(get_listener_url("profile=simple"));
+  const UdpSocket socket = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  const auto description = build_source_description(kFlowId);
+  Buffer report;
+  ASSERT_TRUE(recorder.run_until([&] {
+    const Datagram datagram{description};
+    send_until_error(socket, {.remote = SocketAddress::from_ipv4(INADDR_LOOPBACK, port_ + 1)}, {&datagram, 1});
+    socket.receive([&](Instant, const Route&, std::span<const Datagram> replies) {
+      report.assign(replies[0].body.data(), replies[0].body.data() + replies[0].get_size());
+    });
+    return !report.empty();
+  }));
+  const Bytes source_description = Bytes(report).subspan(4 + 4 * size_t{report[3]});
+  EXPECT_NE(read_rist_flow_id(report), kFlowId);
+  EXPECT_EQ(read_rist_flow_id(source_description), read_rist_flow_id(report));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "media/rtp_merger.h"
 
+#include <gtest/gtest.h>
+
 #include <functional>
 #include <map>
 

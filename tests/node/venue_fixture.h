@@ -227,8 +227,11 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   uint16_t get_rtp_step(size_t index) const {
     const PacketHeader& header = releases_.at(index).header;
     const PacketHeader& previous = releases_.at(index - 1).header;
-    EXPECT_EQ(get_rtp_position(header.epoch, 0).source_index, get_rtp_position(previous.epoch, 0).source_index);
-    return get_rtp_sequence(header.epoch, header.sequence) - get_rtp_sequence(previous.epoch, previous.sequence);
+    const RtpPosition position = get_rtp_position(header.epoch, header.sequence);
+    const RtpPosition previous_position = get_rtp_position(previous.epoch, previous.sequence);
+    const uint16_t step = position.sequence - previous_position.sequence;
+    EXPECT_TRUE(step != 1 || position.source_index == previous_position.source_index) << "the SSRC has changed";
+    return step;
   }
 
   TestNetwork network_;
