@@ -56,7 +56,7 @@ double get_usable_mbps(const Scenario& scenario, const RegionLoad& region, Durat
   const Topology& topology = scenario.topology;
   std::set<size_t> failed_edges;
   for (const auto& [event, node] : region.edge_faults) {
-    const bool limits_capacity = event->action == Action::kThrottleCpu || event->host_rate_mbps;
+    const bool limits_capacity = event->limits_cpu() || event->host_rate_mbps;
     const Duration grace = limits_capacity ? std::max(kObservationSkew, 2 * scenario.delay) : kObservationSkew;
     if (event->time <= time && time <= get_recovery_time(*event) + grace) failed_edges.insert(node);
   }

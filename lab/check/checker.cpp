@@ -256,8 +256,9 @@ void SubscriptionChecker::on_resumed(Duration now) {
 }
 
 void SubscriptionChecker::add_event(const PlannedEvent& event) {
-  if (event.pauses_process()) freezes_.push_back({event.time, event.get_end_time()});
-  if (event.gaps_allowed && (event.pauses_process() || event.is_link_fault())) {
+  if (event.pauses_process() || (event.limits_cpu() && event.gaps_allowed))
+    freezes_.push_back({event.time, event.get_end_time()});
+  if (event.gaps_allowed && (event.pauses_process() || event.is_link_fault() || event.limits_cpu())) {
     const size_t region = checker_.plan_.subscriptions[outcome_.index].region;
     excuses_.push_back(find_subscriber_excuse(checker_.plan_, event, feed_index_, region));
   }

@@ -171,7 +171,7 @@ class ChainFinder {
 // An interruption of up to a fifth of the delay leaves a path healthy, unless the scenario says otherwise.
 bool is_network_fault(const Plan& plan, const PlannedEvent& event) {
   if (event.targets_subscriptions()) return false;
-  if (event.stops_process() || event.action == Action::kThrottleCpu) return true;
+  if (event.stops_process() || event.limits_cpu()) return true;
   // The encoder goes on, and one of its two publishers does not get its output.
   if (event.action == Action::kMute) return plan.has_standbys() && event.target.publisher_index.has_value();
   const bool is_brief = event.get_end_time() - event.time <= plan.scenario.delay / 5;

@@ -256,11 +256,9 @@ class Run final : private EventHost {
   }
   // A subscriber in the load generator has no way to read its wall clock after its start.
   void step_clock(Host host, Duration offset) override { context_.preload.step_clock(host, offset); }
-  Duration read_cpu_time(size_t node_index) override {
-    return cluster_.get_process({Host::Kind::kNode, node_index}).read_cpu_time();
-  }
-  void set_cpu_limit(size_t node_index, std::optional<double> cores) override {
-    cluster_.get_process({Host::Kind::kNode, node_index}).set_cpu_limit(cores);
+  Duration read_cpu_time(Host host) override { return cluster_.get_process(host).read_cpu_time(); }
+  void set_cpu_limit(Host host, std::optional<double> cores, Duration /*end*/) override {
+    cluster_.get_process(host).set_cpu_limit(cores);
   }
   void request_subscription(size_t subscription_index) override { audience_->request_subscription(subscription_index); }
   bool is_admitted(size_t subscription_index) const override { return audience_->is_admitted(subscription_index); }
@@ -297,12 +295,8 @@ class Run final : private EventHost {
 }  // namespace
 
 CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
-  for (const PlannedEvent& event : plan.events) {
-    if (event.action == Action::kDamageDisk) return make_usage_error({"the action damage_disk works only in simulate"});
-  }
-  if (!plan.scenario.uplinks.empty()) return make_usage_error({"[[uplinks]] works only in simulate"});
-  if (plan.scenario.topology.media_cost_factor != 1)
-    return make_usage_error({"media_cost_factor works only in simulate"});
+  if (const auto feature = find_simulation_only_feature(plan.scenario))
+    return make_usage_error({fmt::format("{} works only in simulate", *feature)});
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
   keep_heap_memory();

@@ -7,7 +7,7 @@ namespace {
 
 // throttle_cpu refers to the CPU time used in this long before it.
 constexpr Duration kCpuReferenceTime = 2s;
-// A node that did not run in that time still gets this much.
+// A process that did not run in that time still gets this much.
 constexpr double kMinCpuLimitCores = 1e-4;
 
 }  // namespace
@@ -24,6 +24,10 @@ size_t get_region(const Plan& plan, Host host) {
       break;
   }
   return host.index;
+}
+
+Host get_process_host(const Plan& plan, Host host) {
+  return host.kind == Host::Kind::kSubscriber ? Host{host.kind, plan.subscriptions[host.index].site} : host;
 }
 
 EventDriver::EventDriver(const Plan& plan, EventHost& host)
@@ -55,8 +59,7 @@ Duration EventDriver::run_due_steps(Duration now) {
         host_.start_replay(plan_.replays[step.index]);
         break;
       case StepKind::kCpuSample:
-        for (const size_t node : plan_.events[step.index].nodes)
-          cpu_samples_[{node, step.index}] = {now, host_.read_cpu_time(node)};
+        sample_cpu_times(now, plan_.events[step.index]);
         break;
       case StepKind::kEvent:
         members_[step.index] = select_members(plan_.events[step.index]);
@@ -118,11 +121,7 @@ void EventDriver::begin_event(Duration now, const PlannedEvent& event, Host host
   } else if (event.action == Action::kClockStep) {
     host_.step_clock(host, draw_clock_step(event, host));
   } else if (event.action == Action::kThrottleCpu) {
-    const CpuSample& sample = cpu_samples_.at({host.index, event.id});
-    const double used_cores = to_seconds(host_.read_cpu_time(host.index) - sample.cpu_time) /
-                              to_seconds(std::max(now - sample.time, kThrottlePeriod));
-    cpu_limits_[host.index][event.id] = std::max(kMinCpuLimitCores, used_cores * event.percent / 100);
-    apply_cpu_limits(host.index);
+    add_cpu_limit(now, event, get_process_host(plan_, host));
   } else if (event.stops_process()) {
     ++depths_[host].stop;
     host_.stop_process(host, event);
@@ -133,12 +132,12 @@ void EventDriver::begin_event(Duration now, const PlannedEvent& event, Host host
 }
 
 void EventDriver::undo_event(const PlannedEvent& event, Host host) {
+  if (const Host process = get_process_host(plan_, host);
+      event.action == Action::kThrottleCpu && cpu_limits_[process].erase(event.id) > 0)
+    apply_cpu_limits(process);
   if (host.kind == Host::Kind::kSubscriber && has_left_[host.index]) return;
   if (event.action == Action::kClockStep) {
     host_.step_clock(host, -draw_clock_step(event, host));
-  } else if (event.action == Action::kThrottleCpu) {
-    cpu_limits_[host.index].erase(event.id);
-    apply_cpu_limits(host.index);
   } else if (event.stops_process()) {
     Depths& depths = depths_[host];
     if (--depths.stop > 0) return;
@@ -150,10 +149,32 @@ void EventDriver::undo_event(const PlannedEvent& event, Host host) {
   }
 }
 
-void EventDriver::apply_cpu_limits(size_t node_index) {
+// The sites that an event selects are not known yet, so all of them are sampled.
+void EventDriver::sample_cpu_times(Duration now, const PlannedEvent& event) {
+  const auto sample = [&](Host host) { cpu_samples_[{host, event.id}] = {now, host_.read_cpu_time(host)}; };
+  for (const size_t index : event.nodes) sample({Host::Kind::kNode, index});
+  for (const size_t index : event.publishers) sample({Host::Kind::kPublisher, index});
+  if (!event.targets_subscriptions()) return;
+  for (const PlannedSubscription& subscription : plan_.subscriptions)
+    sample({Host::Kind::kSubscriber, subscription.site});
+}
+
+void EventDriver::add_cpu_limit(Duration now, const PlannedEvent& event, Host host) {
+  const CpuSample& sample = cpu_samples_.at({host, event.id});
+  const double used_cores = to_seconds(host_.read_cpu_time(host) - sample.cpu_time) /
+                            to_seconds(std::max(now - sample.time, kThrottlePeriod));
+  if (cpu_limits_[host].try_emplace(event.id, std::max(kMinCpuLimitCores, used_cores * event.percent / 100)).second)
+    apply_cpu_limits(host);
+}
+
+void EventDriver::apply_cpu_limits(Host host) {
   std::optional<double> limit;
-  for (const auto& [event_id, cores] : cpu_limits_[node_index]) limit = std::min(limit.value_or(cores), cores);
-  host_.set_cpu_limit(node_index, limit);
+  Duration end = -kForever;
+  for (const auto& [event_id, cores] : cpu_limits_[host]) {
+    limit = std::min(limit.value_or(cores), cores);
+    end = std::max(end, plan_.events[event_id].get_end_time());
+  }
+  host_.set_cpu_limit(host, limit, end);
 }
 
 }  // namespace feedrelay::lab

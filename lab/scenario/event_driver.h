@@ -22,6 +22,8 @@ struct Host {
 };
 
 size_t get_region(const Plan& plan, Host host);
+// The subscriptions of a site share one process, which its first one stands for. Any other host is returned as it is.
+Host get_process_host(const Plan& plan, Host host);
 
 // The host has started all nodes and publishers before time zero.
 class EventHost {
@@ -36,10 +38,11 @@ class EventHost {
   virtual void set_paused(Host host, bool is_paused) = 0;
   // Adds `offset` to the wall clock, for this process and its successors.
   virtual void step_clock(Host host, Duration offset) = 0;
-  // Of all of a node's processes so far.
-  virtual Duration read_cpu_time(size_t node_index) = 0;
-  // Limits the node's process and its successors to this many cores in each kThrottlePeriod. Empty: no limit.
-  virtual void set_cpu_limit(size_t node_index, std::optional<double> cores) = 0;
+  // Of all processes of a node, a publisher or a site so far.
+  virtual Duration read_cpu_time(Host host) = 0;
+  // Limits that process and its successors to this many cores in each kThrottlePeriod. Empty: no limit. `end` is when
+  // the last of the current limits will be removed.
+  virtual void set_cpu_limit(Host host, std::optional<double> cores, Duration end) = 0;
 
   virtual void request_subscription(size_t subscription_index) = 0;
   // True if the subscription is accepted and has not left.
@@ -82,7 +85,9 @@ class EventDriver {
   Duration draw_clock_step(const PlannedEvent& event, Host host) const;
   void begin_event(Duration now, const PlannedEvent& event, Host host);
   void undo_event(const PlannedEvent& event, Host host);
-  void apply_cpu_limits(size_t node_index);
+  void sample_cpu_times(Duration now, const PlannedEvent& event);
+  void add_cpu_limit(Duration now, const PlannedEvent& event, Host host);
+  void apply_cpu_limits(Host host);
 
   const Plan& plan_;
   EventHost& host_;
@@ -90,9 +95,9 @@ class EventDriver {
   size_t next_step_ = 0;
   std::map<size_t, std::vector<Host>> members_;
   std::map<Host, Depths> depths_;
-  std::map<std::pair<size_t, size_t>, CpuSample> cpu_samples_;  // By node and event, from before the event.
-  std::map<size_t, std::map<size_t, double>> cpu_limits_;       // By node and event, in cores.
-  std::multimap<size_t, size_t> site_events_;                   // The events that each site was selected for.
+  std::map<std::pair<Host, size_t>, CpuSample> cpu_samples_;  // By process and event, from before the event.
+  std::map<Host, std::map<size_t, double>> cpu_limits_;       // By process and event, in cores.
+  std::multimap<size_t, size_t> site_events_;                 // The events that each site was selected for.
   std::vector<bool> has_left_;
 };
 

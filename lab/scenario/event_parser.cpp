@@ -12,8 +12,8 @@ namespace {
 
 // In the order of the enumerations.
 constexpr std::string_view kActionNames[] = {
-    "cut",  "impair", "flap",   "kill",  "pause",       "wipe_disk", "clock_step",  "bitrate",     "stall",
-    "join", "leave",  "replay", "drain", "change_port", "mute",      "damage_disk", "throttle_cpu"};
+    "cut",  "impair", "flap",   "kill",  "pause",       "wipe_disk", "clock_step",  "bitrate",      "stall",
+    "join", "leave",  "replay", "drain", "change_port", "mute",      "damage_disk", "throttle_cpu", "steal"};
 constexpr std::string_view kDirectionNames[] = {"both", "forward", "reverse"};
 
 struct TargetForm {
@@ -124,6 +124,8 @@ bool is_applicable(Action action, TargetKind kind) {
       return is_process;
     case Action::kPause:
     case Action::kClockStep:
+    case Action::kThrottleCpu:
+    case Action::kSteal:
       return is_process || kind == TargetKind::kSubscribers;
     case Action::kBitrate:
     case Action::kMute:
@@ -135,8 +137,6 @@ bool is_applicable(Action action, TargetKind kind) {
       return kind == TargetKind::kArchive;
     case Action::kDrain:
       return is_node(kind) && kind != TargetKind::kArchive;
-    case Action::kThrottleCpu:
-      return is_node(kind);
     default:
       return true;
   }
@@ -190,6 +190,9 @@ void parse_action_keys(TomlValue table, Event& event) {
     event.offset_ms = parse_clock_offset(table["offset_ms"]);
   } else if (event.action == Action::kBitrate) {
     event.percent = table["percent"].get_number(1, 100);
+  } else if (event.action == Action::kSteal) {
+    event.percent = table["percent"].get_number(1, 100);
+    event.period = from_milliseconds(table["period_ms"].get_number(1, 3'600'000));
   } else if (event.action == Action::kThrottleCpu) {
     event.percent = table["percent"].get_number(1, 1000);
     if (event.time < 10 * kThrottlePeriod)

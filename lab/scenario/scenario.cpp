@@ -16,6 +16,8 @@ namespace {
 
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
 constexpr double kMaxBitrateMbps = 10'000;
+constexpr double kMinCores = 0.001;
+constexpr double kMaxCores = 10'000;
 
 Topology parse_topology(TomlValue table) {
   Topology topology;
@@ -32,6 +34,12 @@ Topology parse_topology(TomlValue table) {
   if (const auto value = table["edge_queue_ms"]) topology.edge_queue_ms = value.get_number(0, kMaxMilliseconds);
   if (const auto value = table["relay_workers"]) topology.relay_workers = parse_count(value, 1, 64);
   if (const auto value = table["media_cost_factor"]) topology.media_cost_factor = value.get_number(1, 10'000);
+  if (const auto value = table["client_cost_factor"]) topology.client_cost_factor = value.get_number(1, 10'000);
+  if (const auto value = table["shared_cores"]) topology.shared_cores = value.get_number(kMinCores, kMaxCores);
+  if (const auto value = table["site_cores"]) topology.site_cores = value.get_number(kMinCores, kMaxCores);
+  if (const auto value = table["venue_cores"]) topology.venue_cores = value.get_number(kMinCores, kMaxCores);
+  if (const auto value = table["socket_buffer_kib"])
+    topology.socket_buffer_bytes = parse_count(value, 2, 1 << 20) << 10;
   return topology;
 }
 
@@ -138,6 +146,24 @@ void parse_top_level(TomlValue root, Scenario& scenario) {
 }  // namespace
 
 std::string get_feed_name(size_t feed_index) { return fmt::format("feed-{}", feed_index); }
+
+std::optional<std::string_view> find_simulation_only_feature(const Scenario& scenario) {
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::kDamageDisk) return "the action damage_disk";
+    if (event.action == Action::kSteal) return "the action steal";
+    if (event.action == Action::kThrottleCpu && event.target.kind == TargetKind::kSubscribers)
+      return "the action throttle_cpu on subscribers";
+  }
+  const Topology& topology = scenario.topology;
+  if (!scenario.uplinks.empty()) return "[[uplinks]]";
+  if (topology.media_cost_factor != 1) return "media_cost_factor";
+  if (topology.client_cost_factor != 1) return "client_cost_factor";
+  if (topology.shared_cores) return "shared_cores";
+  if (topology.site_cores) return "site_cores";
+  if (topology.venue_cores) return "venue_cores";
+  if (topology.socket_buffer_bytes != kSimulatedSocketBufferBytes) return "socket_buffer_kib";
+  return std::nullopt;
+}
 
 Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name) {
   const auto document = TomlDocument::parse(text, file_name);

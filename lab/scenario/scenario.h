@@ -21,6 +21,7 @@ inline constexpr Duration kForever = kNever.time_since_epoch();
 
 inline constexpr Duration kFrameInterval = 20ms;
 inline constexpr Duration kThrottlePeriod = 10ms;
+inline constexpr size_t kSimulatedSocketBufferBytes = size_t{4} << 20;
 
 // A number, or a [min, max] pair from which each item draws its own value.
 struct NumberRange {
@@ -58,8 +59,15 @@ struct Topology {
   size_t archives = 0;
   std::optional<double> edge_uplink_mbps;
   double edge_queue_ms = 50;
-  size_t relay_workers = 0;      // 0: the host chooses.
-  double media_cost_factor = 1;  // Multiplies the simulated CPU time of each media datagram.
+  size_t relay_workers = 0;  // 0: the host chooses.
+  // The rest is for the simulator only.
+  double media_cost_factor = 1;   // Multiplies a node's CPU time for each media datagram.
+  double client_cost_factor = 1;  // The same for publishers and subscribers.
+  // Unset: each thread has a core of its own.
+  std::optional<double> shared_cores;  // For all nodes together.
+  std::optional<double> site_cores;    // For each site.
+  std::optional<double> venue_cores;   // For the publishers of each venue, and as many for its standbys.
+  size_t socket_buffer_bytes = kSimulatedSocketBufferBytes;
 };
 
 struct FeedSettings {
@@ -98,6 +106,7 @@ enum class Action : uint8_t {
   kMute,        // A publisher's encoder sends nothing.
   kDamageDisk,  // Bytes of an archive's files are inverted, and until it is undone some syncs and reads fail.
   kThrottleCpu,
+  kSteal,  // A hypervisor takes all cores of a host, for a part of each period.
 };
 
 enum class Direction : uint8_t { kBoth, kForward, kReverse };
@@ -138,10 +147,10 @@ struct Event {
   Direction direction = Direction::kBoth;     // cut, impair, flap.
   LinkSettings link;                          // impair.
   std::optional<NumberRange> host_rate_mbps;  // impair.
-  Duration period{};                          // flap.
+  Duration period{};                          // flap, steal.
   bool power_loss = false;                    // kill.
   NumberRange offset_ms;                      // clock_step.
-  double percent = 100;                       // bitrate, throttle_cpu.
+  double percent = 100;                       // bitrate, throttle_cpu, steal.
   size_t count = 0;                           // join, leave, replay.
   Duration over{};                            // join, leave.
   std::vector<size_t> feeds;                  // join, replay. Empty: all.
@@ -155,6 +164,7 @@ struct Event {
   bool has_link_keys() const {
     return std::any_of(link.begin(), link.end(), [](const auto& value) { return value.has_value(); });
   }
+  bool limits_cpu() const { return action == Action::kThrottleCpu || action == Action::kSteal; }
   bool pauses_process() const { return action == Action::kPause || action == Action::kStall; }
   // Whether a path target covers the paths between two regions.
   bool covers_regions(size_t first, size_t second) const {
@@ -200,6 +210,8 @@ struct Scenario {
 };
 
 std::string get_feed_name(size_t feed_index);
+// Describes the first key or action of `scenario` that only the simulator supports.
+std::optional<std::string_view> find_simulation_only_feature(const Scenario& scenario);
 
 // Errors name `file_name` and the line.
 Result<Scenario> parse_scenario(const std::string& text, const std::string& file_name);

@@ -14,6 +14,7 @@ bool is_sharded(const Plan& plan, const SimulationOptions& options) {
   const auto limits_input_rate = [](const PlannedEvent& event) {
     return (event.targets_subscriptions() && event.link[kRateMbps]) || event.host_rate_mbps;
   };
+  if (plan.scenario.topology.shared_cores) return false;
   if (plan.scenario.access_links[kRateMbps] || std::any_of(plan.events.begin(), plan.events.end(), limits_input_rate))
     return false;
   double bytes = 0;

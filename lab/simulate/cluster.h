@@ -31,6 +31,7 @@ class SimulatedCluster {
 
   Duration get_now() const { return control_.get_now(); }
   DeadlineMonitor& get_deadline_monitor() { return context_.deadline_monitor; }
+  const std::deque<Machine>& get_machines() const { return context_.machines; }
   TrafficMeter get_meter() { return context_.meter; }
   CheckTotals merge_totals();
   uint64_t get_trace_digest() const;

@@ -7,22 +7,8 @@ namespace {
 
 // A real worker handles together the events of about this long, in one wake-up.
 constexpr Duration kMinWakeUpInterval = 4ms;
-
-// In nanoseconds, indexed by Operation, kernel time included. A wake-up also pays for cold caches and periodic work.
-std::array<double, kOperationCount> get_costs_ns(Role role) {
-  std::array<double, kOperationCount> costs{};
-  costs[kWakeUp] = 100'000;
-  costs[kControlReceived] = 8000;
-  costs[kCertificateStep] = 450'000;
-  costs[kKeyExchangeStep] = 150'000;
-  costs[kRouteLink] = 30;
-  costs[kFeedReview] = 1000;
-  costs[kSendCall] = 10'000;
-  costs[kMediaReceived] = role == Role::kEdge ? 4000 : 2800;
-  // An edge sends the same packets many times, from the cache.
-  costs[kMediaSent] = role == Role::kEdge ? 250 : 600;
-  return costs;
-}
+// Other threads keep postponing a prediction, which would otherwise be checked at ever shorter intervals.
+constexpr Duration kPredictionMargin = 500us;
 
 size_t count_media(std::span<const Datagram> datagrams) {
   return std::count_if(datagrams.begin(), datagrams.end(), [](const Datagram& datagram) {
@@ -35,19 +21,36 @@ Duration get_period_start(Duration time) { return time - (time % kThrottlePeriod
 
 }  // namespace
 
-NodeCpu::NodeCpu(Role role, double media_cost_factor) : costs_ns_(get_costs_ns(role)) {
-  costs_ns_[kMediaReceived] *= media_cost_factor;
-  costs_ns_[kMediaSent] *= media_cost_factor;
+OperationCosts get_relay_costs(Role role, double media_cost_factor) {
+  OperationCosts costs{};
+  // A wake-up also pays for cold caches and periodic work.
+  costs[kWakeUp] = 100'000;
+  costs[kControlReceived] = 8000;
+  costs[kCertificateStep] = 450'000;
+  costs[kKeyExchangeStep] = 150'000;
+  costs[kRouteLink] = 30;
+  costs[kFeedReview] = 1000;
+  costs[kSendCall] = 10'000;
+  costs[kMediaReceived] = media_cost_factor * (role == Role::kEdge ? 4000 : 2800);
+  // An edge sends the same packets many times, from the cache.
+  costs[kMediaSent] = media_cost_factor * (role == Role::kEdge ? 250 : 600);
+  return costs;
 }
 
-void NodeCpu::set_limit(std::optional<double> cores, Duration end) {
+OperationCosts get_client_costs(double media_cost_factor) {
+  OperationCosts costs = get_relay_costs(Role::kIngest, media_cost_factor);
+  costs[kPayload] = media_cost_factor * 1500;
+  return costs;
+}
+
+void ProcessCpu::set_limit(std::optional<double> cores, Duration end) {
   limit_cores_ = cores;
   limit_end_ = end;
   quota_used_until_ = -kForever;
 }
 
-Duration NodeCpu::run_operations(Duration start, Operation operation, size_t count) {
-  const Duration cost{static_cast<int64_t>(costs_ns_[operation] * static_cast<double>(count))};
+Duration ProcessCpu::run_operations(Duration start, Operation operation, size_t count) {
+  const Duration cost{static_cast<int64_t>(costs_[operation] * static_cast<double>(count))};
   counts_[operation] += count;
   cpu_time_ += cost;
   if (!limit_cores_) return start + cost;
@@ -60,20 +63,20 @@ Duration NodeCpu::run_operations(Duration start, Operation operation, size_t cou
 }
 
 void WorkerCpu::charge_wake_up(Duration now) {
-  if (now < busy_until_ || now < wake_up_time_ + kMinWakeUpInterval) return;
+  if (now < wake_up_time_ + kMinWakeUpInterval || now < get_end_time(now)) return;
   wake_up_time_ = now;
   charge(now, kWakeUp, 1);
 }
 
 void WorkerCpu::charge_receive(Duration now, std::span<const Datagram> datagrams) {
-  if (node_ == nullptr) return;
+  if (process_ == nullptr) return;
   const size_t media_count = count_media(datagrams);
   charge(now, kMediaReceived, media_count);
   charge(now, kControlReceived, datagrams.size() - media_count);
 }
 
 void WorkerCpu::charge_send(Duration now, std::span<const Datagram> datagrams) {
-  if (node_ == nullptr) return;
+  if (process_ == nullptr) return;
   charge(now, kSendCall, 1);
   charge(now, kMediaSent, count_media(datagrams));
 }
@@ -91,18 +94,41 @@ void WorkerCpu::charge_computation(Duration now, Computation computation, size_t
   }
 }
 
+Duration WorkerCpu::get_end_time(Duration now) const {
+  CorePool* cores = get_cores();
+  return cores == nullptr ? busy_until_ : std::max(busy_until_, cores->predict_end_time(now, thread_));
+}
+
+Duration WorkerCpu::get_ready_time(Duration now) const {
+  const Duration time = get_end_time(now) - kTimeResolution;
+  if (get_cores() == nullptr) return time;
+  return std::max(time > now ? time + kPredictionMargin : time, get_cores()->get_steal_end_time());
+}
+
+Duration WorkerCpu::read_run_queue_time(Duration now) const {
+  return get_cores() == nullptr ? 0s : std::max(Duration{}, get_cores()->read_runnable_time(now, thread_) - cpu_time_);
+}
+
 double WorkerCpu::measure_busy_fraction(Duration now) {
   const Duration elapsed = now - std::exchange(measurement_start_, now);
   const Duration backlog = std::max(busy_until_, now) - now;
-  const Duration busy_time = std::exchange(busy_time_, backlog) - backlog;
+  Duration busy_time = std::exchange(busy_time_, backlog) - backlog;
+  if (CorePool* cores = get_cores()) {
+    const Duration runnable_time = cores->read_runnable_time(now, thread_);
+    busy_time = std::max(busy_time, runnable_time - std::exchange(measured_runnable_time_, runnable_time));
+  }
   return elapsed > 0s ? to_seconds(busy_time) / to_seconds(elapsed) : 0;
 }
 
 void WorkerCpu::charge(Duration now, Operation operation, size_t count) {
-  if (node_ == nullptr || count == 0) return;
+  if (process_ == nullptr || count == 0) return;
   const Duration start = std::max(now, busy_until_);
-  busy_until_ = node_->run_operations(start, operation, count);
+  const Duration previous_cpu_time = process_->get_cpu_time();
+  busy_until_ = process_->run_operations(start, operation, count);
   busy_time_ += busy_until_ - start;
+  const Duration cost = process_->get_cpu_time() - previous_cpu_time;
+  cpu_time_ += cost;
+  if (CorePool* cores = get_cores()) cores->add_work(now, thread_, cost);
 }
 
 }  // namespace feedrelay::lab

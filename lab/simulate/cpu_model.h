@@ -1,12 +1,14 @@
-// The CPU time that simulated nodes use. journal/simulated-cpu.md has the calibration.
+// The CPU time that simulated processes use. journal/simulated-cpu.md has the calibration.
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "connection/environment.h"
 #include "lab/scenario/scenario.h"
+#include "lab/simulate/core_pool.h"
 #include "routing/network_config.h"
 #include "wire/datagram.h"
 
@@ -22,19 +24,28 @@ enum Operation : uint8_t {
   kKeyExchangeStep,
   kRouteLink,
   kFeedReview,
+  kPayload,  // A publisher reads and encrypts one, or a subscriber decrypts and writes one.
   kOperationCount,
 };
 
 inline constexpr std::array<const char*, kOperationCount> kOperationNames = {
-    "wake_ups",          "media_received",     "control_received", "media_sent",  "send_calls",
-    "certificate_steps", "key_exchange_steps", "route_links",      "feed_reviews"};
+    "wake_ups",          "media_received",     "control_received", "media_sent",   "send_calls",
+    "certificate_steps", "key_exchange_steps", "route_links",      "feed_reviews", "payloads"};
 
 using OperationCounts = std::array<uint64_t, kOperationCount>;
+using OperationCosts = std::array<double, kOperationCount>;  // In nanoseconds, kernel time included.
 
-// What the workers of one node share, across its restarts: the costs, the totals and the limit of throttle_cpu.
-class NodeCpu {
+// `media_cost_factor` multiplies the costs per media datagram and per payload.
+OperationCosts get_relay_costs(Role role, double media_cost_factor);
+OperationCosts get_client_costs(double media_cost_factor);
+
+// What the workers of a node, a publisher or a site share, across restarts: the costs, the totals, the cores and the
+// limit of throttle_cpu.
+class ProcessCpu {
  public:
-  NodeCpu(Role role, double media_cost_factor);
+  // If `cores` is null, each worker has a core of its own.
+  ProcessCpu(const OperationCosts& costs, std::shared_ptr<CorePool> cores = nullptr)
+      : costs_(costs), cores_(std::move(cores)) {}
 
   // In cores. The quota of each kThrottlePeriod that remains unused is lost. Work that is unfinished at `end`
   // continues at full speed.
@@ -42,11 +53,15 @@ class NodeCpu {
   // Accounts for work that starts at `start`, and returns when it is complete.
   Duration run_operations(Duration start, Operation operation, size_t count);
 
+  void set_cores(std::shared_ptr<CorePool> cores) { cores_ = std::move(cores); }
+
+  CorePool* get_cores() const { return cores_.get(); }
   Duration get_cpu_time() const { return cpu_time_; }
   const OperationCounts& get_counts() const { return counts_; }
 
  private:
-  std::array<double, kOperationCount> costs_ns_;
+  OperationCosts costs_;
+  std::shared_ptr<CorePool> cores_;
   OperationCounts counts_{};
   Duration cpu_time_{};
   std::optional<double> limit_cores_;
@@ -54,30 +69,41 @@ class NodeCpu {
   Duration quota_used_until_ = -kForever;  // The work so far has used the quota that accrues until this time.
 };
 
-// One thread of a node, with a core of its own. Protocol code runs in no virtual time, so a worker pays for each call
+// One thread of a process. Protocol code runs in no virtual time, so a worker pays for each call
 // afterwards, by taking no further one until it would have finished.
 class WorkerCpu {
  public:
-  // `node` outlives the worker. If it is null, work takes no time.
-  WorkerCpu(NodeCpu* node, Duration now) : node_(node), measurement_start_(now) {}
+  // `process` outlives the worker. If it is null, work takes no time.
+  WorkerCpu(ProcessCpu* process, Duration now) : process_(process), measurement_start_(now) {}
+  WorkerCpu(const WorkerCpu&) = delete;
 
+  void charge(Duration now, Operation operation, size_t count);
   void charge_wake_up(Duration now);
   void charge_receive(Duration now, std::span<const Datagram> datagrams);
   void charge_send(Duration now, std::span<const Datagram> datagrams);
   void charge_computation(Duration now, Computation computation, size_t count);
-  // When the worker can take its next call, and when what it has sent so far has left.
-  Duration get_ready_time() const { return busy_until_ - kTimeResolution; }
-  // The share of the time since the previous call in which the worker ran, or was throttled in the middle of its work.
+  // When the worker can take its next call, and when what it has sent so far has left. On shared cores it is a
+  // prediction.
+  Duration get_ready_time(Duration now) const;
+  // The share of the time since the previous call in which the worker ran, was throttled in the middle of its work, or
+  // waited for a core.
   double measure_busy_fraction(Duration now);
+  Duration get_cpu_time() const { return cpu_time_; }
+  // For how long it has waited for a core so far.
+  Duration read_run_queue_time(Duration now) const;
 
  private:
   // A shorter backlog delays nothing, which saves the simulator an event per call. A real worker batches for as long.
   static constexpr Duration kTimeResolution = 4ms;
 
-  void charge(Duration now, Operation operation, size_t count);
+  CorePool* get_cores() const { return process_ != nullptr ? process_->get_cores() : nullptr; }
+  Duration get_end_time(Duration now) const;
 
-  NodeCpu* node_;
-  Duration busy_until_ = -kForever;
+  ProcessCpu* process_;
+  CorePool::Thread thread_;
+  Duration cpu_time_{};
+  Duration measured_runnable_time_{};  // At `measurement_start_`.
+  Duration busy_until_ = -kForever;    // If it had a core of its own.
   Duration wake_up_time_ = -kForever;
   Duration measurement_start_;
   Duration busy_time_{};  // From `measurement_start_` to `busy_until_`.

@@ -4,6 +4,8 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 namespace feedrelay::lab {
 namespace {
 
@@ -15,6 +17,13 @@ class ContextFlag final : public spdlog::custom_flag_formatter {
   std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<ContextFlag>(); }
 };
 
+// abort raises the signal on its own thread, and ends the process when the handler returns.
+void print_abort_context(int /*signal_number*/) {
+  if (log_context.scenario == nullptr) return;
+  fmt::print(stderr, "FAILED: {} (seed {}): aborted at {:.6f} s on {}\n", log_context.scenario->name,
+             log_context.scenario->seed, to_seconds(log_context.time), log_context.machine_name);
+}
+
 }  // namespace
 
 void configure_simulation_logging() {
@@ -23,6 +32,7 @@ void configure_simulation_logging() {
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::critical);
   spdlog::cfg::load_env_levels();
+  std::signal(SIGABRT, print_abort_context);
 }
 
 }  // namespace feedrelay::lab

@@ -12,7 +12,6 @@ namespace {
 // What a monotonic clock without error reads at time zero. It exceeds every clock offset.
 constexpr Instant kUptime{400 * 24h};
 constexpr uint16_t kFirstEphemeralPort = 32'768;
-constexpr size_t kSocketBufferBytes = size_t{4} << 20;
 // As in HostedNode: a worker with a backlog is polled after this many datagrams.
 constexpr size_t kDatagramsPerIteration = 2048;
 // The least time between two turns of an event loop.
@@ -39,13 +38,18 @@ void Socket::poll_node() {
   const Instant now = machine_.enter();
   unpolled_datagram_count_ = 0;
   const Instant deadline = node_->poll(now);
+  node_->check_invariants(now);
   overdue_poll_count_ = deadline <= now ? overdue_poll_count_ + 1 : 0;
   if (overdue_poll_count_ == kMaxOverduePolls) machine_.add_failure("busy_loop", "poll keeps returning past deadlines");
   deadline_ = std::max(machine_.to_true_time(deadline), machine_.get_now() + kWakeLatency);
   wake_at(deadline_);
 }
 
-double Socket::measure_busy_fraction() { return cpu_.measure_busy_fraction(machine_.get_now()); }
+void Socket::request_poll() {
+  if (is_ready()) return poll_node();
+  deadline_ = machine_.get_now();
+  wait_for_cpu();
+}
 
 void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
   cpu_.charge_send(machine_.get_now(), datagrams);
@@ -56,13 +60,17 @@ void Socket::deliver_batch(SimulatedBatch& batch) {
   batch.route.local.port = local_port_;
   if (!machine_.is_paused_ && backlog_.empty() && is_ready()) {
     cpu_.charge_wake_up(machine_.get_now());
+    receive_wait_ = {};
     receive_batch(batch);
     poll_node();
-  } else if (backlog_bytes_ < kSocketBufferBytes) {
+  } else if (backlog_bytes_ < machine_.shard_.get_plan().scenario.topology.socket_buffer_bytes) {
     backlog_bytes_ += batch.get_size_bytes();
     batch.arrival_time = machine_.enter();
     backlog_.push_back(std::move(batch));
-    if (!machine_.is_paused_) wake_at(cpu_.get_ready_time());
+    if (!machine_.is_paused_) wait_for_cpu();
+  } else {
+    drop_count_ += batch.get_datagram_count();
+    drop_time_ = machine_.enter();
   }
 }
 
@@ -77,11 +85,12 @@ void Socket::receive_batch(const SimulatedBatch& batch) {
 
 // One iteration of the event loop, or as much of it as the worker has the CPU time for.
 void Socket::run_pending_work() {
-  if (!is_ready()) return wake_at(cpu_.get_ready_time());
+  if (!is_ready()) return wait_for_cpu();
   cpu_.charge_wake_up(machine_.get_now());
   for (const auto& task : std::exchange(tasks_, {})) task(machine_.enter());
   while (!backlog_.empty() && unpolled_datagram_count_ < kDatagramsPerIteration) {
     backlog_bytes_ -= backlog_.front().get_size_bytes();
+    receive_wait_ = machine_.enter() - backlog_.front().arrival_time;
     receive_batch(backlog_.front());
     backlog_.pop_front();
     if (!backlog_.empty() && !is_ready()) break;
@@ -89,10 +98,16 @@ void Socket::run_pending_work() {
   if (backlog_.empty() || unpolled_datagram_count_ >= kDatagramsPerIteration ||
       machine_.get_now() - unpolled_since_ >= kMaxReceiveTime)
     poll_node();
-  if (!backlog_.empty()) wake_at(cpu_.get_ready_time());
+  if (!backlog_.empty()) wait_for_cpu();
 }
 
-bool Socket::is_ready() const { return cpu_.get_ready_time() <= machine_.get_now(); }
+bool Socket::is_ready() const { return cpu_.get_ready_time(machine_.get_now()) <= machine_.get_now(); }
+
+void Socket::wait_for_cpu() {
+  // An idle worker whose cores are stolen becomes runnable.
+  if (!is_ready()) cpu_.charge_wake_up(machine_.get_now());
+  wake_at(cpu_.get_ready_time(machine_.get_now()));
+}
 
 // A deadline that moves later keeps its earlier event, which then schedules the next.
 void Socket::wake_at(Duration time) {
@@ -129,7 +144,7 @@ SocketAddress Machine::get_address(size_t path_index, uint16_t port) const {
 Duration Machine::get_now() const { return shard_.get_now(); }
 
 Instant Machine::enter() {
-  log_context = {get_now(), name_};
+  log_context = {get_now(), name_, &shard_.get_plan().scenario};
   return last_reading_ = std::max(last_reading_, kUptime + clock_.to_local(get_now()));
 }
 
@@ -140,6 +155,12 @@ Duration Machine::to_true_time(Instant instant) const {
 
 void Machine::add_failure(const std::string& kind, std::string_view message) const {
   shard_.get_checker().get_totals().failures.add_failure(kind, get_now(), fmt::format("{}: {}", name_, message));
+}
+
+uint64_t Machine::count_socket_drops() const {
+  uint64_t count = 0;
+  for (const auto& socket : sockets_) count += socket->drop_count_;
+  return count;
 }
 
 Socket& Machine::open_socket(uint16_t port) {

@@ -33,12 +33,16 @@ class Socket final : public Network, private VirtualTime::Handler {
   void post_task(std::function<void(Instant now)> task);
   // Call it after any direct call on the node.
   void poll_node();
-  double measure_busy_fraction();
+  // The same, but if the worker has no CPU time now, it polls when it has.
+  void request_poll();
+  WorkerCpu& get_cpu() { return cpu_; }
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return true; }
   bool has_unread_input() const override { return !backlog_.empty(); }
   Instant get_input_time() const override { return backlog_.empty() ? kNever : backlog_.front().arrival_time; }
+  Duration get_receive_wait() const override { return receive_wait_; }
+  Instant get_drop_time() const override { return drop_time_; }
 
  private:
   friend class Machine;
@@ -48,6 +52,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   void receive_batch(const SimulatedBatch& batch);
   void run_pending_work();
   bool is_ready() const;
+  void wait_for_cpu();
   void wake_at(Duration time);
   void on_time() override;
 
@@ -61,6 +66,9 @@ class Socket final : public Network, private VirtualTime::Handler {
   std::vector<std::function<void(Instant)>> tasks_;
   std::deque<SimulatedBatch> backlog_;  // The socket's buffer: received while the worker was paused or busy.
   size_t backlog_bytes_ = 0;
+  uint64_t drop_count_ = 0;
+  Instant drop_time_ = kLongAgo;
+  Duration receive_wait_{};
   size_t unpolled_datagram_count_ = 0;  // Taken from `backlog_` since the last poll.
   Duration unpolled_since_{};
   WorkerCpu cpu_;
@@ -76,9 +84,12 @@ class Machine {
   // True time.
   Duration get_now() const;
   bool is_paused() const { return is_paused_; }
-  // Null unless the machine is a node. Clients use no CPU time.
-  NodeCpu* get_cpu() { return cpu_ ? &*cpu_ : nullptr; }
-  void add_cpu(const NodeCpu& cpu) { cpu_ = cpu; }
+  // Null if its work takes no time.
+  ProcessCpu* get_cpu() { return cpu_; }
+  // Applies to the sockets that are opened afterwards. `cpu` outlives their use.
+  void set_cpu(ProcessCpu& cpu) { cpu_ = &cpu; }
+  // The datagrams that all its sockets have dropped.
+  uint64_t count_socket_drops() const;
   SocketAddress get_address(size_t path_index, uint16_t port) const;
   // Reads the monotonic clock, and attributes the following log lines to this machine.
   Instant enter();
@@ -107,7 +118,7 @@ class Machine {
   Host host_;
   std::string name_;
   ClockError clock_;
-  std::optional<NodeCpu> cpu_;
+  ProcessCpu* cpu_ = nullptr;
   Duration wall_step_{};
   bool is_paused_ = false;
   uint16_t next_port_;

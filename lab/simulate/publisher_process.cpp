@@ -3,8 +3,8 @@
 namespace feedrelay::lab {
 
 PublisherProcess::PublisherProcess(World& world, size_t publisher_index)
-    : Process(world.cluster.add_machine({Host::Kind::kPublisher, publisher_index},
-                                        fmt::format("publisher-{}", publisher_index))),
+    : Process(
+          world.add_machine({Host::Kind::kPublisher, publisher_index}, fmt::format("publisher-{}", publisher_index))),
       world_(world),
       publisher_index_(publisher_index),
       feed_index_(world.plan.get_publisher_feed(publisher_index)),
@@ -101,13 +101,15 @@ void PublisherProcess::on_time() {
   }
   const Instant now = machine_.enter();
   const auto add_input = [&](Bytes payload, bool is_keyframe, Duration age = {}, bool follows_overflow = false) {
+    socket_->get_cpu().charge(time, kPayload, 1);
     const Result<> added = publisher_->add_input(now, {now - age, payload, is_keyframe, true, follows_overflow});
     if (!added) machine_.add_failure("publish_error", added.error().message);
   };
+  socket_->get_cpu().charge_wake_up(time);
   if (tap_) tap_->read_packets(time, add_input);
   if (source_) source_->emit_frame(time, publisher_->get_timestamp(now), add_input);
-  socket_->poll_node();
-  if (saver_) saver_socket_->poll_node();
+  socket_->request_poll();
+  if (saver_) saver_socket_->request_poll();
   schedule_frame();
 }
 

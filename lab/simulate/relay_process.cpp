@@ -25,6 +25,9 @@ void RelayProcess::start() {
   }
   relay_ = std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this));
   for (size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->attach_node(relay_->get_worker(index));
+  host_load_ = {};
+  host_load_.set_peer_count(
+      static_cast<size_t>(std::ranges::count(world_.plan.nodes, Role::kEdge, &PlannedNode::role)));
   schedule_utilization_report(sockets_[0]);
 }
 
@@ -48,10 +51,24 @@ void RelayProcess::schedule_utilization_report(const Socket* instance) {
   machine_.get_shard().get_time().schedule_task(machine_.get_now() + kSampleInterval, [=, this] {
     if (!relay_ || sockets_[0] != instance) return;
     for (size_t index = 0; index < sockets_.size() && !machine_.is_paused(); ++index) {
-      relay_->set_utilization(index, sockets_[index]->measure_busy_fraction());
+      relay_->set_utilization(index, sockets_[index]->get_cpu().measure_busy_fraction(machine_.get_now()));
     }
+    CorePool* cores = world_.processors.get_shared_cores();
+    if (cores != nullptr && !machine_.is_paused() && world_.plan.nodes[node_index_].role == Role::kEdge)
+      report_host_utilization(*cores);
     schedule_utilization_report(instance);
   });
+}
+
+// As WorkerTuner does. A tick is a nanosecond of one core.
+void RelayProcess::report_host_utilization(CorePool& cores) {
+  const Duration now = machine_.get_now();
+  const ThreadTimes times{machine_.enter(), sockets_[0]->get_cpu().get_cpu_time(), read_run_queue_time()};
+  relay_->set_host_utilization(host_load_.measure_load(times, [&] {
+    const Duration total_time = scale_duration(now + kWarmUp, cores.get_core_count());
+    const Duration idle_time = std::max(Duration{}, total_time - cores.read_busy_time(now));
+    return CpuTicks{static_cast<uint64_t>(idle_time.count()), static_cast<uint64_t>(total_time.count())};
+  }));
 }
 
 void RelayProcess::exit_when_drained(const Socket* instance, Duration timeout_time) {

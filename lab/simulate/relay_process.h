@@ -4,6 +4,7 @@
 #include "lab/simulate/process.h"
 #include "lab/simulate/world.h"
 #include "node/relay.h"
+#include "runtime/host_load.h"
 
 namespace feedrelay::lab {
 
@@ -16,6 +17,8 @@ class RelayProcess : public Process, private Executor {
   // Worker 0's. Empty while the process is not running.
   NodeStatus get_status();
   bool is_running() const { return relay_ != nullptr; }
+  // Of worker 0, since the last start.
+  Duration read_run_queue_time() const { return sockets_[0]->get_cpu().read_run_queue_time(machine_.get_now()); }
 
  protected:
   void post(size_t worker_index, Task task) override;
@@ -27,9 +30,11 @@ class RelayProcess : public Process, private Executor {
 
  private:
   void schedule_utilization_report(const Socket* instance);
+  void report_host_utilization(CorePool& cores);
   void exit_when_drained(const Socket* instance, Duration timeout_time);
 
   std::vector<Socket*> sockets_;  // One per worker.
+  HostLoadMeter host_load_;
 };
 
 }  // namespace feedrelay::lab

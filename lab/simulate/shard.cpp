@@ -55,7 +55,7 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
   Machine& destination = context_.machines[remote.machine_index];
   get_route(local, remote).transmit(get_now(), transits_);
 
-  const Duration send_delay = std::max(socket.cpu_.get_ready_time(), get_now()) - get_now();
+  const Duration send_delay = std::max(socket.cpu_.get_ready_time(get_now()), get_now()) - get_now();
   for (auto transit = transits_.begin(); transit != transits_.end();) {
     Delivery& delivery = take_delivery();
     delivery.destination = &destination;

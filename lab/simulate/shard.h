@@ -44,6 +44,7 @@ class Shard {
   uint64_t draw_seed() { return random_.draw_bits(); }
 
   Duration get_now() const { return time_.get_now(); }
+  const Plan& get_plan() const { return context_.plan; }
   VirtualTime& get_time() { return time_; }
   LinkTable& get_links() { return links_; }
   Checker& get_checker() { return checker_; }

@@ -15,6 +15,7 @@ class SimulatedBatch {
 
   void append_datagram(const Datagram& datagram);
   void clear();
+  size_t get_datagram_count() const { return entries_.size(); }
   size_t get_size_bytes() const { return size_bytes_; }
   // The views are valid until the batch changes.
   void list_datagrams(std::vector<Datagram>& datagrams) const;

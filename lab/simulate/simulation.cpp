@@ -14,8 +14,6 @@
 namespace feedrelay::lab {
 namespace {
 
-// Nodes start at random times in the first second of the warm-up, and publishers in its third.
-constexpr Duration kWarmUp = 5s;
 constexpr Duration kStartSpread = 1s;
 constexpr Duration kArchiveCheckInterval = 500ms;
 // Added to the scenario's duration for each step of the final verification.
@@ -28,6 +26,33 @@ void add_resource_usage(Measurements& measurements) {
   getrusage(RUSAGE_SELF, &usage);
   measurements.cpu_seconds["simulator"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   measurements.peak_rss_mb["simulator"] = static_cast<double>(usage.ru_maxrss) / 1024;
+}
+
+// By role.
+struct HostUsage {
+  std::map<std::string, double> cpu_seconds;
+  std::map<std::string, std::map<std::string, uint64_t>> operation_counts;
+  std::map<std::string, uint64_t> socket_drops;
+};
+
+HostUsage sum_host_usage(World& world) {
+  HostUsage usage;
+  std::set<const ProcessCpu*> counted_cpus;
+  for (const Machine& machine : world.cluster.get_machines()) {
+    const Host host = machine.get_host();
+    if (host.kind == Host::Kind::kViewer) continue;
+    const std::string role(host.kind == Host::Kind::kNode        ? get_role_name(world.plan.nodes[host.index].role)
+                           : host.kind == Host::Kind::kPublisher ? "publisher"
+                                                                 : "subscriber");
+    usage.socket_drops[role] += machine.count_socket_drops();
+    if (!world.processors.has_cpu(host)) continue;
+    const ProcessCpu& cpu = world.processors.get_cpu(host);
+    if (!counted_cpus.insert(&cpu).second) continue;
+    usage.cpu_seconds[role] += to_seconds(cpu.get_cpu_time());
+    for (size_t operation = 0; operation < kOperationCount; ++operation)
+      usage.operation_counts[role][kOperationNames[operation]] += cpu.get_counts()[operation];
+  }
+  return usage;
 }
 
 }  // namespace
@@ -59,6 +84,7 @@ Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
   cluster.schedule_task(0s, [this] { sample_saturation(); });
   for (const PlannedEvent& event : plan.events) {
     if (event.action == Action::kDamageDisk) schedule_disk_damage(event);
+    if (event.action == Action::kSteal) schedule_steal(event);
   }
   for (int sample = 1; sample <= kMemorySampleCount; ++sample) {
     cluster.schedule_task(plan.scenario.duration * sample / kMemorySampleCount, [this] { sample_memory(); });
@@ -82,17 +108,13 @@ NodeStatus Simulation::get_status(Host host) {
 Report Simulation::finish() {
   run_until(plan_.get_end_time());
   const Report relay_counters = sum_relay_counters();
-  const Report cpu_operations = sum_cpu_operations();
-  std::map<std::string, double> cpu_seconds;
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    cpu_seconds[std::string(get_role_name(plan_.nodes[index].role))] += to_seconds(read_cpu_time(index));
-  }
+  const HostUsage usage = sum_host_usage(*world_);
   for (const auto& subscriber : subscribers_) subscriber->leave();
   if (plan_.scenario.topology.archives > 0) verify_archives();
 
   Measurements measurements{.totals = world_->cluster.merge_totals(),
                             .archive = world_->archive_checker.finish(world_->cluster.get_now()),
-                            .cpu_seconds = cpu_seconds,
+                            .cpu_seconds = usage.cpu_seconds,
                             .are_edges_saturated = [this](size_t region, Duration time) {
                               return saturation_monitor_.is_saturated(region, time);
                             }};
@@ -101,7 +123,8 @@ Report Simulation::finish() {
   report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},
                           {"heap_mb", heap_samples_mb_},
                           {"relay_counters", relay_counters},
-                          {"cpu_operations", cpu_operations}};
+                          {"cpu_operations", usage.operation_counts},
+                          {"socket_drops", usage.socket_drops}};
   return report;
 }
 
@@ -119,17 +142,6 @@ Report Simulation::sum_relay_counters() {
   return sums;
 }
 
-Report Simulation::sum_cpu_operations() {
-  std::map<std::string, std::map<std::string, uint64_t>> sums;
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    auto& role_sums = sums[std::string(get_role_name(plan_.nodes[index].role))];
-    for (size_t operation = 0; operation < kOperationCount; ++operation) {
-      role_sums[kOperationNames[operation]] += get_cpu(index).get_counts()[operation];
-    }
-  }
-  return sums;
-}
-
 PersistentDisk& Simulation::get_archive_disk(size_t node_index) {
   return dynamic_cast<ArchiveProcess&>(*nodes_[node_index]).get_disk();
 }
@@ -139,6 +151,13 @@ void Simulation::schedule_disk_damage(const PlannedEvent& event) {
     world_->cluster.schedule_task(event.time, [this, node] { get_archive_disk(node).set_damaged(true); });
     world_->cluster.schedule_task(event.get_end_time(), [this, node] { get_archive_disk(node).set_damaged(false); });
   }
+}
+
+void Simulation::schedule_steal(const PlannedEvent& event) {
+  world_->cluster.schedule_task(event.time, [this, &event] {
+    for (const size_t index : event.nodes) world_->processors.start_steal({Host::Kind::kNode, index}, event);
+    for (const size_t index : event.publishers) world_->processors.start_steal({Host::Kind::kPublisher, index}, event);
+  });
 }
 
 void Simulation::verify_archives() {
@@ -172,8 +191,15 @@ void Simulation::sample_memory() {
 
 void Simulation::sample_saturation() {
   const Duration now = world_->cluster.get_now();
-  saturation_monitor_.sample_edges(now, 0, [this](size_t index) {
-    return SaturationMonitor::NodeUsage{read_cpu_time(index), nodes_[index]->is_running()};
+  double host_busy_fraction = 0;
+  if (CorePool* cores = world_->processors.get_shared_cores()) {
+    const Duration busy_time = cores->read_busy_time(now);
+    host_busy_fraction = to_seconds(busy_time - std::exchange(shared_busy_time_, busy_time)) /
+                         (cores->get_core_count() * to_seconds(kSaturationSampleInterval));
+  }
+  saturation_monitor_.sample_edges(now, host_busy_fraction, [this](size_t index) {
+    return SaturationMonitor::NodeUsage{read_cpu_time({Host::Kind::kNode, index}), nodes_[index]->is_running(),
+                                        [this, index] { return nodes_[index]->read_run_queue_time(); }};
   });
   world_->cluster.schedule_task(now + kSaturationSampleInterval, [this] { sample_saturation(); });
 }
@@ -201,18 +227,12 @@ void Simulation::step_clock(Host host, Duration offset) {
   if (Machine& machine = get_machine(host); machine.get_host() == host) machine.step_wall_clock(offset);
 }
 
-Duration Simulation::read_cpu_time(size_t node_index) { return get_cpu(node_index).get_cpu_time(); }
+Duration Simulation::read_cpu_time(Host host) { return world_->processors.get_cpu(host).get_cpu_time(); }
 
-void Simulation::set_cpu_limit(size_t node_index, std::optional<double> cores) {
-  Machine& machine = *world_->node_machines[node_index];
-  machine.enter();
+void Simulation::set_cpu_limit(Host host, std::optional<double> cores, Duration end) {
+  if (host.kind != Host::Kind::kSubscriber || subscribers_[host.index]) get_machine(host).enter();
   spdlog::info("lab: CPU limit {}", cores ? fmt::format("{:.4f} cores", *cores) : "removed");
-  Duration end = -kForever;
-  for (const PlannedEvent& event : plan_.events) {
-    if (event.action == Action::kThrottleCpu && event.targets_node(node_index) && event.time <= machine.get_now())
-      end = std::max(end, event.get_end_time());
-  }
-  get_cpu(node_index).set_limit(cores, end);
+  world_->processors.get_cpu(host).set_limit(cores, end);
 }
 
 void Simulation::request_subscription(size_t subscription_index) {
@@ -233,14 +253,14 @@ bool Simulation::is_admitted(size_t subscription_index) const {
 }
 
 void Simulation::add_subscription_event(size_t subscription_index, const PlannedEvent& event) {
+  if (event.action == Action::kSteal)
+    world_->processors.start_steal({Host::Kind::kSubscriber, subscription_index}, event);
   subscribers_[subscription_index]->add_event(subscription_index, event);
 }
 
 void Simulation::start_replay(const PlannedReplay& replay) {
   replays_.push_back(std::make_unique<ReplayProcess>(*world_, replay));
 }
-
-NodeCpu& Simulation::get_cpu(size_t node_index) { return *world_->node_machines[node_index]->get_cpu(); }
 
 Process& Simulation::get_process(Host host) {
   return host.kind == Host::Kind::kNode ? *nodes_[host.index] : *publishers_[host.index];

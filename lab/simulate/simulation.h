@@ -11,7 +11,6 @@
 
 namespace feedrelay::lab {
 
-class NodeCpu;
 class Process;
 class PersistentDisk;
 class RelayProcess;
@@ -39,8 +38,8 @@ class Simulation final : private EventHost {
   void restart_process(Host host) override;
   void set_paused(Host host, bool is_paused) override;
   void step_clock(Host host, Duration offset) override;
-  Duration read_cpu_time(size_t node_index) override;
-  void set_cpu_limit(size_t node_index, std::optional<double> cores) override;
+  Duration read_cpu_time(Host host) override;
+  void set_cpu_limit(Host host, std::optional<double> cores, Duration end) override;
   void request_subscription(size_t subscription_index) override;
   bool is_admitted(size_t subscription_index) const override;
   void add_subscription_event(size_t subscription_index, const PlannedEvent& event) override;
@@ -53,8 +52,7 @@ class Simulation final : private EventHost {
   void sample_memory();
   void sample_saturation();
   Report sum_relay_counters();
-  Report sum_cpu_operations();
-  NodeCpu& get_cpu(size_t node_index);
+  void schedule_steal(const PlannedEvent& event);
   Process& get_process(Host host);
   Machine& get_machine(Host host);
 
@@ -68,6 +66,7 @@ class Simulation final : private EventHost {
   std::vector<std::shared_ptr<SubscriberProcess>> subscribers_;  // By subscription.
   std::map<size_t, size_t> stream_owners_;  // By PlannedSubscription::stream: the subscription that last started it.
   std::vector<std::unique_ptr<ReplayProcess>> replays_;
+  Duration shared_busy_time_{};  // Of the shared cores, at the last saturation sample.
   std::vector<double> heap_samples_mb_;
 };
 

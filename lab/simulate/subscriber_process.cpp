@@ -6,19 +6,18 @@ namespace feedrelay::lab {
 
 SubscriberProcess::SubscriberProcess(World& world, size_t subscription_index, std::vector<NodeContact> gateways)
     : world_(world),
-      machine_(world.cluster.add_machine({Host::Kind::kSubscriber, subscription_index},
-                                         fmt::format("subscriber-{}", subscription_index),
-                                         world.plan.subscriptions[subscription_index].clock)),
+      machine_(world.add_machine({Host::Kind::kSubscriber, subscription_index},
+                                 fmt::format("subscriber-{}", subscription_index),
+                                 world.plan.subscriptions[subscription_index].clock)),
       outputs_(machine_.get_shard().get_checker()) {
   add_output(subscription_index);
   const PlannedSubscription& subscription = world.plan.subscriptions[subscription_index];
   const Identity identity = Plan::make_viewer_identity(fmt::format("rights-holder-{}", subscription.rights_holder));
-  Socket& socket = machine_.open_socket();
   subscriber_ = std::make_unique<Subscriber>(
-      world.make_environment(machine_, socket, identity),
+      world.make_environment(machine_, socket_, identity),
       SubscriberOptions{.feed = world.plan.feeds[subscription.feed].name, .gateways = std::move(gateways)},
       static_cast<SubscriberListener&>(*this));
-  socket.attach_node(*subscriber_);
+  socket_.attach_node(*subscriber_);
 }
 
 NodeStatus SubscriberProcess::get_status() {
@@ -48,6 +47,7 @@ void SubscriberProcess::on_verdict(Instant /*now*/, const Verdict& verdict) {
 
 void SubscriberProcess::on_release(Instant /*now*/, Instant /*deadline*/, std::span<const Packet* const> packets,
                                    const MediaKey& key) {
+  socket_.get_cpu().charge(machine_.get_now(), kPayload, packets.size());
   outputs_.on_release(machine_.get_now(), packets, key);
 }
 

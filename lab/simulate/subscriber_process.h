@@ -34,6 +34,7 @@ class SubscriberProcess final : private SubscriberListener {
 
   World& world_;
   Machine& machine_;
+  Socket& socket_ = machine_.open_socket();
   OutputSet outputs_;
   std::unique_ptr<Subscriber> subscriber_;
 };

@@ -30,8 +30,7 @@ World::World(const Plan& plan, Duration start_time, const SimulationOptions& opt
   NetworkConfig network_config = plan.make_network_config();
   for (size_t index = 0; index < plan.nodes.size(); ++index) {
     const PlannedNode& node = plan.nodes[index];
-    Machine& machine = cluster.add_machine({Host::Kind::kNode, index}, node.name, node.clock);
-    machine.add_cpu({node.role, plan.scenario.topology.media_cost_factor});
+    Machine& machine = add_machine({Host::Kind::kNode, index}, node.name, node.clock);
     node_machines.push_back(&machine);
     NodeConfig& entry = network_config.nodes[index];
     entry.addresses = list_addresses(machine, node.role == Role::kGateway ? plan.get_path_count() : 1, kRelayPort);
@@ -39,6 +38,12 @@ World::World(const Plan& plan, Duration start_time, const SimulationOptions& opt
       entry.bulk_addresses = list_addresses(machine, plan.get_bulk_address_count(), kBulkPort);
   }
   config = std::make_shared<const NetworkConfig>(std::move(network_config));
+}
+
+Machine& World::add_machine(Host host, std::string name, ClockError clock) {
+  Machine& machine = cluster.add_machine(host, std::move(name), clock);
+  if (processors.has_cpu(host)) machine.set_cpu(processors.get_cpu(host));
+  return machine;
 }
 
 const Credentials& World::get_credentials(const Identity& identity) {

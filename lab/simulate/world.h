@@ -8,10 +8,13 @@
 
 #include "lab/check/archive_checker.h"
 #include "lab/simulate/cluster.h"
+#include "lab/simulate/processors.h"
 #include "security/authority.h"
 
 namespace feedrelay::lab {
 
+// Nodes start at random times in the first second of the warm-up, and publishers in its third.
+inline constexpr Duration kWarmUp = 5s;
 inline constexpr uint16_t kRelayPort = 9000;
 inline constexpr uint16_t kBulkPort = 9001;
 
@@ -20,6 +23,8 @@ class World {
   // Creates a machine for each of the plan's nodes. `plan` outlives the world.
   World(const Plan& plan, Duration start_time, const SimulationOptions& options);
 
+  // A node, a publisher or a subscriber, with its CPU.
+  Machine& add_machine(Host host, std::string name, ClockError clock = {});
   // Issued once for each name.
   const Credentials& get_credentials(const Identity& identity);
   Environment make_environment(Machine& machine, Socket& socket, const Identity& identity);
@@ -31,6 +36,7 @@ class World {
   ArchiveChecker archive_checker;
   std::mutex archive_checker_mutex;  // For calls from shards, apart from those for replayed packets.
   SimulatedCluster cluster;
+  Processors processors{plan, cluster};
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
 

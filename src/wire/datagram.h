@@ -75,9 +75,8 @@ class Network {
   virtual Instant get_input_time() const { return kNever; }
   // During Node::receive: for how long the datagrams have waited in the socket.
   virtual Duration get_receive_wait() const { return {}; }
-  // How often a full receive buffer has dropped input so far. One drop is a datagram or a whole GRO batch. It may cost
-  // a system call.
-  virtual uint64_t read_receive_drop_count() const { return 0; }
+  // No earlier than the last time at which a full receive buffer dropped input.
+  virtual Instant get_drop_time() const { return kLongAgo; }
 };
 
 // A host that is still receiving after this long polls its node, so that timers and control stay responsive.

@@ -15,9 +15,9 @@ class RecordingHost final : public EventHost {
   void set_paused(Host host, bool is_paused) override { add_call(is_paused ? "pause" : "resume", host.index); }
   void step_clock(Host host, Duration offset) override { add_call(fmt::format("step {}", offset / 1ms), host.index); }
   // Every node uses one core until 4 s, and two from then on.
-  Duration read_cpu_time(size_t) override { return now_ + std::max<Duration>(now_ - 4s, 0s); }
-  void set_cpu_limit(size_t index, std::optional<double> cores) override {
-    add_call(fmt::format("limit {}", cores.value_or(-1)), index);
+  Duration read_cpu_time(Host) override { return now_ + std::max<Duration>(now_ - 4s, 0s); }
+  void set_cpu_limit(Host host, std::optional<double> cores, Duration) override {
+    add_call(fmt::format("limit {}", cores.value_or(-1)), host.index);
   }
   void request_subscription(size_t) override { ++request_count; }
   bool is_admitted(size_t index) const override { return index < 10; }

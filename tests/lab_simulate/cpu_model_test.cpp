@@ -7,18 +7,18 @@ namespace feedrelay::lab {
 namespace {
 
 // Sends without a pause from `begin` to `end`, and returns the CPU time used.
-Duration keep_busy(NodeCpu& node, std::span<WorkerCpu> workers, Duration begin, Duration end) {
+Duration keep_busy(ProcessCpu& node, std::span<WorkerCpu> workers, Duration begin, Duration end) {
   const Duration start_cpu_time = node.get_cpu_time();
   for (Duration now = begin; now < end; now += 100us) {
     for (WorkerCpu& worker : workers) {
-      while (worker.get_ready_time() <= now) worker.charge_send(now, {});
+      while (worker.get_ready_time(now) <= now) worker.charge_send(now, {});
     }
   }
   return node.get_cpu_time() - start_cpu_time;
 }
 
 TEST(CpuModelTest, GivesEachWorkerOneCore) {
-  NodeCpu node(Role::kEdge, 1);
+  ProcessCpu node(get_relay_costs(Role::kEdge, 1));
   std::array workers{WorkerCpu(&node, 0s), WorkerCpu(&node, 0s)};
   EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 2, 0.01);
   EXPECT_NEAR(workers[0].measure_busy_fraction(2s), 0.5, 0.01);
@@ -26,7 +26,7 @@ TEST(CpuModelTest, GivesEachWorkerOneCore) {
 }
 
 TEST(CpuModelTest, SharesALimitAmongWorkersAndCountsThrottledTimeAsBusy) {
-  NodeCpu node(Role::kEdge, 1);
+  ProcessCpu node(get_relay_costs(Role::kEdge, 1));
   std::array workers{WorkerCpu(&node, 0s), WorkerCpu(&node, 0s)};
   node.set_limit(0.1);
   EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 0.1, 0.002);
@@ -38,7 +38,7 @@ TEST(CpuModelTest, SharesALimitAmongWorkersAndCountsThrottledTimeAsBusy) {
 }
 
 TEST(CpuModelTest, FinishesThrottledWorkAtFullSpeedAfterTheLimit) {
-  NodeCpu node(Role::kEdge, 1);
+  ProcessCpu node(get_relay_costs(Role::kEdge, 1));
   node.set_limit(0.0001, 1s);
   const Duration end = node.run_operations(0s, kWakeUp, 1000);
   EXPECT_GT(end, 1s);
