@@ -23,7 +23,9 @@ Result<SocketAddress> RistReceiver::start_listening() {
 }
 
 std::optional<uint32_t> RistReceiver::admit_packet(Instant now, Bytes packet) {
-  if (is_rist_rtcp(packet)) return 0;
+  // GStreamer also reports for its retransmissions. librist would take their SSRC for a new flow, and delete the old
+  // one.
+  if (is_rist_rtcp(packet)) return has_retransmission_ssrc(packet) ? std::nullopt : std::optional(0U);
   const uint16_t sequence = read_rist_sequence(packet);
   const uint32_t timestamp = timestamp_mapper_.map_timestamp(now, sequence, read_rist_timestamp(packet));
   const uint32_t mask = timestamp ^ read_rist_timestamp(packet);

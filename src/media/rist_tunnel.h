@@ -43,7 +43,9 @@ inline uint32_t read_rist_flow_id(Bytes packet) {
   return ntohl(load_integer<uint32_t>(&packet[get_ssrc_offset(packet)])) & ~1U;
 }
 
-inline bool is_first_transmission(Bytes packet) { return !is_rist_rtcp(packet) && (packet[11] & 1) == 0; }
+inline bool has_retransmission_ssrc(Bytes packet) { return (packet[get_ssrc_offset(packet) + 3] & 1) != 0; }
+
+inline bool is_first_transmission(Bytes packet) { return !is_rist_rtcp(packet) && !has_retransmission_ssrc(packet); }
 
 // `packet` is RTP.
 inline uint16_t read_rist_sequence(Bytes packet) { return ntohs(load_integer<uint16_t>(&packet[2])); }

@@ -388,5 +388,19 @@ TEST_F(RistTest, ASimpleInputDoesNotReportWithTheSsrcOfItsSender) {
   EXPECT_EQ(read_rist_flow_id(source_description), read_rist_flow_id(report));
 }
 
+TEST_F(RistTest, ASimpleInputLosesNothingAtAReportWithTheSsrcOfTheRetransmissions) {
+  InputRecorder recorder(get_listener_url("profile=simple&buffer=1000"));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "profile=simple", 2);
+  const std::vector<Buffer> payloads = create_numbered_payloads(10);
+  for (size_t index = 0; index < payloads.size(); ++index)
+    ASSERT_TRUE(sender->send_payload(index, read_monotonic_clock(), payloads[index]));
+  recorder.run_until([] { return false; }, 200ms);
+  const auto report = build_source_description(3);
+  write_payloads(*open_test_output(fmt::format("udp://127.0.0.1:{}", port_ + 1)),
+                 {Buffer(report.begin(), report.end())});
+  recorder.run_until([&] { return recorder.payloads.size() >= payloads.size(); }, 10s);
+  EXPECT_TRUE(recorder.payloads == payloads) << recorder.payloads.size() << " packets arrived";
+}
+
 }  // namespace
 }  // namespace feedrelay
