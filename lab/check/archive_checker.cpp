@@ -19,7 +19,8 @@ constexpr Duration kReplayEndAllowance = 2s;  // From the slot of the last packe
 // Whether `event` touches anything between the feed's publisher and the archives.
 bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
   if (event.action == Action::kDamageDisk) return true;
-  if (event.action == Action::kThrottleCpu) return event.target.kind == TargetKind::kArchive;
+  if (event.limits_cpu())
+    return event.target.kind == TargetKind::kArchive || plan.count_targeted_publishers(event, feed_index) > 0;
   if (!event.is_link_fault() && !event.stops_process() && !event.pauses_process()) return false;
   const Target& target = event.target;
   const size_t venue = plan.feeds[feed_index].venue;

@@ -74,6 +74,18 @@ bool has_recent_fault(const Plan& plan, Duration time) {
   });
 }
 
+// Every gateway of the region, within two delays.
+bool have_gateways_lost_cpu(const Plan& plan, size_t region, Duration time) {
+  std::set<size_t> gateways;
+  for (const PlannedEvent& event : plan.events) {
+    if (!event.limits_cpu() || time < event.time || time - 2 * plan.scenario.delay > event.get_end_time()) continue;
+    for (const size_t node : event.nodes) {
+      if (plan.nodes[node].role == Role::kGateway && plan.nodes[node].region == region) gateways.insert(node);
+    }
+  }
+  return gateways.size() == plan.scenario.topology.gateways_per_region;
+}
+
 bool is_reason_true(const std::string& reason, bool is_full, bool is_saturated, bool has_fault) {
   if (reason == "region_full") return is_full;
   if (reason == "cpu_saturated") return is_saturated || has_fault;
@@ -95,7 +107,8 @@ void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
       const double usable_mbps = get_usable_mbps(plan.scenario, region, time);
       const bool is_full = kHeadroomFactor * load_mbps > usable_mbps;
       const bool is_saturated =
-          measurements.are_edges_saturated && measurements.are_edges_saturated(subscription.region, time);
+          (measurements.lacks_cpu_reserve && measurements.lacks_cpu_reserve(subscription.region, time)) ||
+          have_gateways_lost_cpu(plan, subscription.region, time);
       if (is_full || is_saturated) {
         if (is_reason_true(reason, is_full, is_saturated, has_recent_fault(plan, time))) continue;
         measurements.totals.failures.add_failure(

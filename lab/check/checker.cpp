@@ -220,6 +220,7 @@ void SubscriptionChecker::on_gap(Duration now, EpochId epoch_id, SequenceRange r
     return add_failure("invalid_gap", now, {},
                        fmt::format("sequences [{}, {}) were never published", range.begin, range.end));
   }
+  if (is_start_suspended()) return;
   if (epoch_ == nullptr) start_stream(now, *first, false);
   if (*first < next_index_) add_failure("invalid_gap", now, {*first, *last + 1}, "already released or reported");
   if (*last < next_index_) return;
@@ -248,14 +249,41 @@ void SubscriptionChecker::on_suspended(Duration now, const std::string& reason) 
     add_failure("wrong_reason", now, {}, fmt::format("the suspension's reason \"{}\" is malformed", reason));
   }
   if (!is_suspended()) outcome_.suspensions.push_back({.begin = now});
+  Suspension& suspension = outcome_.suspensions.back();
+  suspension.reasons[now] = reason;
+  const auto allows_gaps = [&](size_t id) {
+    const PlannedEvent& event = checker_.plan_.events[id];
+    return event.gaps_allowed && event.time <= now && now <= get_recovery_time(event) + delay_;
+  };
+  suspension.is_excused &= reason == kReceiverReason && std::ranges::any_of(outcome_.event_ids, allows_gaps);
 }
 
 void SubscriptionChecker::on_resumed(Duration now) {
   if (!is_suspended()) return add_failure("suspension", now, {}, "resumed without a suspension");
+  if (is_start_suspended()) postpone_start(now);
   outcome_.suspensions.back().end = now;
 }
 
+bool SubscriptionChecker::is_start_suspended() const {
+  if (epoch_ != nullptr || !is_suspended()) return false;
+  const Suspension& suspension = outcome_.suspensions.back();
+  return suspension.get_reason(suspension.begin) == kReceiverReason && suspension.begin <= get_start_deadline();
+}
+
+// The packets of that suspension are counted, so that they are checked like those of any other.
+void SubscriptionChecker::postpone_start(Duration now) {
+  Suspension& suspension = outcome_.suspensions.back();
+  const SequenceRange packets{record_.find_first_index(suspension.begin - delay_),
+                              record_.find_first_index(now - delay_)};
+  suspension.packets.push_back(packets);
+  checker_.totals_.packets.owed += packets.end - packets.begin;
+  checker_.totals_.packets.suspended += packets.end - packets.begin;
+  outcome_.owed_count += packets.end - packets.begin;
+  earliest_start_time_ = now;
+}
+
 void SubscriptionChecker::add_event(const PlannedEvent& event) {
+  outcome_.event_ids.push_back(event.id);
   if (event.pauses_process() || (event.limits_cpu() && event.gaps_allowed))
     freezes_.push_back({event.time, event.get_end_time()});
   if (event.gaps_allowed && (event.pauses_process() || event.is_link_fault() || event.limits_cpu())) {
@@ -288,7 +316,7 @@ Duration SubscriptionChecker::get_start_deadline() const {
   const std::span packets = record_.get_packets();
   if (packets.empty()) return kForever;
   const Duration allowance = kFrameInterval * checker_.plan_.feeds[feed_index_].gop_frames + kStartAllowance;
-  Duration earliest = std::max(outcome_.accept_time, packets.front().time + delay_);
+  Duration earliest = std::max({outcome_.accept_time, earliest_start_time_, packets.front().time + delay_});
   while (true) {
     // A silent encoder postpones it to the next keyframe.
     const auto keyframe = std::find_if(
@@ -415,6 +443,7 @@ void SubscriptionChecker::end_absence(Duration now) {
 void SubscriptionChecker::finish(Duration now) {
   outcome_.leave_time = now;
   if (!is_accepted()) check_answer(now, true);
+  if (is_start_suspended()) on_resumed(now);
   if (is_accepted() && epoch_ == nullptr) finish_without_start(now);
   if (epoch_ != nullptr) {
     const PacketIndex end = record_.find_first_index(now - delay_ - kReleaseTolerance);

@@ -98,6 +98,9 @@ class SubscriptionChecker {
   // Adds packet `index` to the current suspension. False if there is none, or if it began too late.
   bool add_to_suspension(PacketIndex index);
   bool is_suspended() const { return !outcome_.suspensions.empty() && outcome_.suspensions.back().end == kForever; }
+  // True if its own site suspends the subscription before its start.
+  bool is_start_suspended() const;
+  void postpone_start(Duration now);
   bool is_muted(PacketIndex index) const;
   void end_absence(Duration now);
   void finish_without_start(Duration now);
@@ -119,6 +122,7 @@ class SubscriptionChecker {
   std::optional<PacketIndex> absence_begin_;  // The packets from here to `next_index_` were not released.
   std::deque<SequenceRange> absent_ranges_;   // Packet indexes of the most recent absences.
   Duration request_time_;
+  Duration earliest_start_time_ = -kForever;  // Set by postpone_start.
   Duration queue_time_ = kForever;
   bool has_signal_ = true;
   Duration signal_lost_time_ = kForever;  // The first report that no release with signal has followed.

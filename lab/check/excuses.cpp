@@ -246,6 +246,11 @@ ExcuseWindow find_subscriber_excuse(const Plan& plan, const PlannedEvent& event,
   return window;
 }
 
+Duration find_spare_delay(const Plan& plan, size_t feed_index, size_t region) {
+  const double required_ms = kRequiredRoundTrips * ChainFinder(plan, feed_index, {}).find_round_trip_ms(region);
+  return from_milliseconds(std::max(0.0, to_milliseconds(plan.scenario.delay) - required_ms));
+}
+
 std::vector<ExcuseWindow> find_network_excuses(const Plan& plan, size_t feed_index, size_t region) {
   EventList faults;
   for (const PlannedEvent& event : plan.events) {

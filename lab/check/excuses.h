@@ -26,6 +26,9 @@ ExcuseWindow get_excuse_window(const Plan& plan, const PlannedEvent& event);
 // The window of an event on subscribers or access links, for a member that takes a feed in `region`.
 ExcuseWindow find_subscriber_excuse(const Plan& plan, const PlannedEvent& event, size_t feed_index, size_t region);
 
+// What six round trips of the shortest undisturbed chain leave of the delay.
+Duration find_spare_delay(const Plan& plan, size_t feed_index, size_t region);
+
 // The windows of the events on nodes, publishers, paths and venue links, for the subscribers of a feed in `region`.
 std::vector<ExcuseWindow> find_network_excuses(const Plan& plan, size_t feed_index, size_t region);
 

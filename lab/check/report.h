@@ -22,6 +22,8 @@ struct Measurements {
   std::map<std::string, double> peak_rss_mb;
   // Whether the region's edges were measurably near CPU saturation around `time`. Unset: never.
   std::function<bool(size_t region, Duration time)> are_edges_saturated;
+  // The same for SaturationMonitor::lacks_reserve.
+  std::function<bool(size_t region, Duration time)> lacks_cpu_reserve;
 };
 
 // Keys keep their order. A host may add keys of its own.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/check/capacity_check.h"
+
 namespace feedrelay::lab {
 namespace {
 
@@ -14,13 +16,19 @@ constexpr double kMinRunQueueRatio = 0.03;
 constexpr size_t kContentionSampleSize = 8;  // Edges per region.
 constexpr Duration kTimeTolerance = 2s;
 
+bool has_nearby_time(const std::vector<Duration>& times, Duration time) {
+  const auto first = std::lower_bound(times.begin(), times.end(), time - kTimeTolerance);
+  return first != times.end() && *first <= time + kTimeTolerance;
+}
+
 }  // namespace
 
 SaturationMonitor::SaturationMonitor(const Plan& plan, size_t edge_worker_count)
     : plan_(plan),
       edge_worker_count_(edge_worker_count),
       cpu_times_(plan.scenario.topology.regions),
-      saturated_times_(cpu_times_.size()) {}
+      saturated_times_(cpu_times_.size()),
+      no_reserve_times_(cpu_times_.size()) {}
 
 void SaturationMonitor::sample_edges(Duration time, double host_busy_fraction,
                                      const std::function<NodeUsage(size_t node_index)>& get_usage) {
@@ -44,6 +52,11 @@ void SaturationMonitor::sample_edges(Duration time, double host_busy_fraction,
         scale_duration(elapsed, kSaturatedBusyFraction * static_cast<double>(worker_counts[region]));
     if ((is_host_saturated && has_contention[region]) || cpu_times[region] - cpu_times_[region] > threshold)
       saturated_times_[region].push_back(time);
+    const double remaining_cores = static_cast<double>(worker_counts[region]) - static_cast<double>(edge_worker_count_);
+    const double used_cores = to_seconds(cpu_times[region] - cpu_times_[region]) / to_seconds(elapsed);
+    if ((kHeadroomFactor * host_busy_fraction > 1 && has_contention[region]) ||
+        kHeadroomFactor * used_cores > remaining_cores)
+      no_reserve_times_[region].push_back(time);
   }
   cpu_times_ = std::move(cpu_times);
 }
@@ -57,9 +70,11 @@ bool SaturationMonitor::sample_contention(size_t node_index, const NodeUsage& us
 }
 
 bool SaturationMonitor::is_saturated(size_t region, Duration time) const {
-  const std::vector<Duration>& times = saturated_times_[region];
-  const auto first = std::lower_bound(times.begin(), times.end(), time - kTimeTolerance);
-  return first != times.end() && *first <= time + kTimeTolerance;
+  return has_nearby_time(saturated_times_[region], time);
+}
+
+bool SaturationMonitor::lacks_reserve(size_t region, Duration time) const {
+  return has_nearby_time(no_reserve_times_[region], time);
 }
 
 }  // namespace feedrelay::lab

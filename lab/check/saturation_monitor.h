@@ -1,4 +1,5 @@
-// Records, from outside, when a region's edges are near CPU saturation, which justifies refusals.
+// Records, from outside, when a region's edges are near CPU saturation, and when they lack the reserve that admission
+// keeps.
 #pragma once
 
 #include <functional>
@@ -25,6 +26,8 @@ class SaturationMonitor {
   void sample_edges(Duration time, double host_busy_fraction,
                     const std::function<NodeUsage(size_t node_index)>& get_usage);
   bool is_saturated(size_t region, Duration time) const;
+  // True if 1.25 times the edges' CPU time would exceed what they have with one edge down, which justifies refusals.
+  bool lacks_reserve(size_t region, Duration time) const;
 
  private:
   struct EdgeTimes {
@@ -38,9 +41,10 @@ class SaturationMonitor {
   const Plan& plan_;
   size_t edge_worker_count_;
   Duration sample_time_{};
-  std::vector<Duration> cpu_times_;                     // By region.
-  std::vector<std::vector<Duration>> saturated_times_;  // By region.
-  std::map<size_t, EdgeTimes> edge_times_;              // By node index.
+  std::vector<Duration> cpu_times_;                      // By region.
+  std::vector<std::vector<Duration>> saturated_times_;   // By region.
+  std::vector<std::vector<Duration>> no_reserve_times_;  // By region.
+  std::map<size_t, EdgeTimes> edge_times_;               // By node index.
 };
 
 }  // namespace feedrelay::lab

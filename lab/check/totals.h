@@ -1,6 +1,7 @@
 // What checkers have counted. Totals of several threads merge into one.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -68,11 +69,21 @@ inline constexpr std::pair<const char*, uint64_t PacketCounts::*> kPacketCounter
     {"unreported", &PacketCounts::unreported},
 };
 
+// The reason of a suspension that the site's own link or host causes.
+inline constexpr char kReceiverReason[] = "receiver_saturated";
+
 // From a `suspended` event to its `resumed` event, or to the end of the subscription.
 struct Suspension {
   Duration begin{};
   Duration end = kForever;
-  std::vector<SequenceRange> packets;  // The indexes of the packets that were counted as suspended.
+  std::vector<SequenceRange> packets;       // The indexes of the packets that were counted as suspended.
+  std::map<Duration, std::string> reasons;  // By the time of each `suspended` event.
+  // Every reason is kReceiverReason, and was given during a fault of the site that has gaps_allowed.
+  bool is_excused = true;
+
+  const std::string& get_reason(Duration time) const {
+    return std::prev(reasons.upper_bound(std::max(time, begin)))->second;
+  }
 };
 
 // kForever means never.
@@ -88,6 +99,14 @@ struct SubscriptionOutcome {
   std::string refusal_reason;                                       // The last one.
   std::vector<std::pair<Duration, std::string>> capacity_refusals;  // The time and the reason.
   std::vector<Suspension> suspensions;
+  std::vector<size_t> event_ids;  // Of the events that it is a member of.
+
+  bool is_active(Duration time) const { return accept_time <= time && time < leave_time; }
+  // At any time from `begin` to `end`.
+  bool is_suspended(Duration begin, Duration end) const {
+    return std::ranges::any_of(
+        suspensions, [&](const Suspension& suspension) { return suspension.begin <= end && begin < suspension.end; });
+  }
 };
 
 struct CheckTotals {

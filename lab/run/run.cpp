@@ -194,12 +194,14 @@ class Run final : private EventHost {
   }
 
   Report make_run_report() {
-    Measurements measurements{.totals = std::move(load_result_.totals),
-                              .archive = archive_verifier_.finish(),
-                              .host_stall_max = longest_stall_.length,
-                              .are_edges_saturated = [this](size_t region, Duration time) {
-                                return saturation_monitor_.is_saturated(region, time);
-                              }};
+    Measurements measurements{
+        .totals = std::move(load_result_.totals),
+        .archive = archive_verifier_.finish(),
+        .host_stall_max = longest_stall_.length,
+        .are_edges_saturated = [this](size_t region,
+                                      Duration time) { return saturation_monitor_.is_saturated(region, time); },
+        .lacks_cpu_reserve = [this](size_t region,
+                                    Duration time) { return saturation_monitor_.lacks_reserve(region, time); }};
     for (ManagedProcess& process : cluster_.get_processes()) process.kill();
     context_.record_result("lab", emulator_.stop().map([&](Duration time) { usage_["emulator"].cpu_time = time; }));
     measurements.totals.failures.merge(context_.failures);

@@ -77,7 +77,7 @@ void Wiring::connect_load_generator(LoadSetup& setup) const {
     setup.gateways.push_back(make_profile(plan_, config_, region, std::nullopt).gateways);
   }
   for (size_t index = 0; index < plan_.subscriptions.size(); ++index) {
-    setup.local_addresses.push_back(addresses_.get_subscriber_address(index));
+    setup.local_addresses.push_back(addresses_.get_subscriber_address(plan_.subscriptions[index].site));
   }
 }
 

@@ -45,8 +45,13 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const PublicationRecord& re
       loop_(options.thread_count, shards_.size(), [this](size_t index) { shards_[index].run_until(window_end_); }) {}
 
 Machine& SimulatedCluster::add_machine(Host host, std::string name, ClockError clock) {
-  return context_.machines.emplace_back(shards_[choose_shard(host)], context_.machines.size(), host, std::move(name),
-                                        clock);
+  Machine& machine = context_.machines.emplace_back(shards_[choose_shard(host)], context_.machines.size(), host,
+                                                    std::move(name), clock);
+  if (host.kind == Host::Kind::kSubscriber) {
+    const size_t site = context_.plan.subscriptions[host.index].site;
+    machine.share_addresses(*site_machines_.try_emplace(site, &machine).first->second);
+  }
+  return machine;
 }
 
 // A path's rate queue is used only by the senders in one region, so it stays within that region's shard.

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "lab/simulate/parallel_loop.h"
 #include "lab/simulate/shard.h"
@@ -42,6 +43,7 @@ class SimulatedCluster {
   ShardContext context_;
   VirtualTime control_;
   std::deque<Shard> shards_;
+  std::map<size_t, Machine*> site_machines_;  // The first one of each site.
   Duration window_end_{};
   ParallelLoop loop_;
 };

@@ -138,7 +138,7 @@ Machine::Machine(Shard& shard, size_t index, Host host, std::string name, ClockE
       next_port_(kFirstEphemeralPort) {}
 
 SocketAddress Machine::get_address(size_t path_index, uint16_t port) const {
-  return Shard::make_address({index_, path_index}, port);
+  return Shard::make_address({address_owner_->index_, path_index}, port);
 }
 
 Duration Machine::get_now() const { return shard_.get_now(); }
@@ -164,7 +164,7 @@ uint64_t Machine::count_socket_drops() const {
 }
 
 Socket& Machine::open_socket(uint16_t port) {
-  sockets_.push_back(std::make_unique<Socket>(*this, port != 0 ? port : next_port_++));
+  sockets_.push_back(std::make_unique<Socket>(*this, port != 0 ? port : allocate_port()));
   open_sockets_.push_back(sockets_.back().get());
   return *sockets_.back();
 }
@@ -202,7 +202,17 @@ void Machine::set_paused(bool is_paused) {
 }
 
 void Machine::rebind_ports() {
-  for (Socket* socket : open_sockets_) socket->public_port_ = next_port_++;
+  for (Socket* socket : open_sockets_) socket->public_port_ = allocate_port();
+}
+
+uint16_t Machine::allocate_port() {
+  if (address_owner_ != this) address_owner_->lent_ports_[address_owner_->next_port_] = this;
+  return address_owner_->next_port_++;
+}
+
+Machine& Machine::find_port_user(uint16_t port) {
+  const auto entry = lent_ports_.find(port);
+  return entry != lent_ports_.end() ? *entry->second : *this;
 }
 
 Socket* Machine::find_socket(uint16_t port, uint8_t worker_byte) {

@@ -90,6 +90,8 @@ class Machine {
   void set_cpu(ProcessCpu& cpu) { cpu_ = &cpu; }
   // The datagrams that all its sockets have dropped.
   uint64_t count_socket_drops() const;
+  // From now on it has the IP addresses of `owner`, as the feeds of one site do. It must have no socket yet.
+  void share_addresses(Machine& owner) { address_owner_ = &owner; }
   SocketAddress get_address(size_t path_index, uint16_t port) const;
   // Reads the monotonic clock, and attributes the following log lines to this machine.
   Instant enter();
@@ -110,6 +112,9 @@ class Machine {
   friend class Socket;
   friend class Shard;
 
+  uint16_t allocate_port();
+  // This machine, or one that shares its addresses.
+  Machine& find_port_user(uint16_t port);
   Socket* find_socket(uint16_t port, uint8_t worker_byte);
   Duration to_true_time(Instant instant) const;
 
@@ -121,7 +126,9 @@ class Machine {
   ProcessCpu* cpu_ = nullptr;
   Duration wall_step_{};
   bool is_paused_ = false;
+  Machine* address_owner_ = this;
   uint16_t next_port_;
+  absl::flat_hash_map<uint16_t, Machine*> lent_ports_;
   Instant last_reading_ = kLongAgo;
   std::vector<Socket*> open_sockets_;
   std::vector<std::unique_ptr<Socket>> sockets_;

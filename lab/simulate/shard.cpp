@@ -37,8 +37,8 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
   Machine& sender = socket.machine_;
   const Interface remote = find_interface(route.remote);
   const Interface local =
-      route.local.ip == SocketAddress{}.ip ? Interface{sender.index_, 0} : find_interface(route.local);
-  if (remote.machine_index >= context_.machines.size() || local.machine_index != sender.index_) {
+      route.local.ip == SocketAddress{}.ip ? Interface{sender.address_owner_->index_, 0} : find_interface(route.local);
+  if (remote.machine_index >= context_.machines.size() || local.machine_index != sender.address_owner_->index_) {
     return sender.add_failure("wrong_address",
                               fmt::format("sent from {} to {}", route.local.to_string(), route.remote.to_string()));
   }
@@ -52,8 +52,8 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
     total_bytes += transits_[index].ip_bytes;
   }
   trace_digest_ = mix_bits(trace_digest_ + get_now().count() + (sender.index_ << 40) + (total_bytes << 20));
-  Machine& destination = context_.machines[remote.machine_index];
-  get_route(local, remote).transmit(get_now(), transits_);
+  Machine& destination = context_.machines[remote.machine_index].find_port_user(route.remote.port);
+  get_route({sender.index_, local.path_index}, {destination.index_, remote.path_index}).transmit(get_now(), transits_);
 
   const Duration send_delay = std::max(socket.cpu_.get_ready_time(get_now()), get_now()) - get_now();
   for (auto transit = transits_.begin(); transit != transits_.end();) {

@@ -112,12 +112,14 @@ Report Simulation::finish() {
   for (const auto& subscriber : subscribers_) subscriber->leave();
   if (plan_.scenario.topology.archives > 0) verify_archives();
 
-  Measurements measurements{.totals = world_->cluster.merge_totals(),
-                            .archive = world_->archive_checker.finish(world_->cluster.get_now()),
-                            .cpu_seconds = usage.cpu_seconds,
-                            .are_edges_saturated = [this](size_t region, Duration time) {
-                              return saturation_monitor_.is_saturated(region, time);
-                            }};
+  Measurements measurements{
+      .totals = world_->cluster.merge_totals(),
+      .archive = world_->archive_checker.finish(world_->cluster.get_now()),
+      .cpu_seconds = usage.cpu_seconds,
+      .are_edges_saturated = [this](size_t region,
+                                    Duration time) { return saturation_monitor_.is_saturated(region, time); },
+      .lacks_cpu_reserve = [this](size_t region,
+                                  Duration time) { return saturation_monitor_.lacks_reserve(region, time); }};
   add_resource_usage(measurements);
   Report report = make_report(plan_, world_->record, world_->cluster.get_meter(), std::move(measurements));
   report["simulation"] = {{"trace_digest", fmt::format("{:016x}", world_->cluster.get_trace_digest())},

@@ -38,12 +38,13 @@ class TestSubscription : public TestFeed {
   }
 
   // Releases the packets from `begin` on to `target`, which is suspended for the slots from `begin_slot` to `end_slot`.
-  void release_with_suspension(SubscriptionChecker& target, size_t begin, Duration begin_slot, Duration end_slot) {
+  void release_with_suspension(SubscriptionChecker& target, size_t begin, Duration begin_slot, Duration end_slot,
+                               const std::string& reason = "cpu_saturated") {
     const size_t gap_begin = find_index(begin_slot - plan.scenario.delay);
     const size_t gap_end = find_index(end_slot - plan.scenario.delay);
     for (size_t index = begin; index < packets.size(); ++index) {
       if (index == gap_begin && gap_begin < gap_end) {
-        target.on_suspended(begin_slot, "cpu_saturated");
+        target.on_suspended(begin_slot, reason);
         target.on_signal_changed(begin_slot, false);
         target.on_gap(end_slot, get_header(index).epoch, get_sequences(gap_begin, gap_end));
         target.on_resumed(end_slot);

@@ -45,6 +45,53 @@ TEST(CpuModelTest, FinishesThrottledWorkAtFullSpeedAfterTheLimit) {
   EXPECT_LE(end, 1s + node.get_cpu_time());
 }
 
+TEST(CpuModelTest, SharesCoresEquallyAmongRunnableWorkers) {
+  const auto cores = std::make_shared<CorePool>(1.5);
+  ProcessCpu node(get_relay_costs(Role::kEdge, 1), cores);
+  std::array workers{WorkerCpu(&node, 0s), WorkerCpu(&node, 0s), WorkerCpu(&node, 0s)};
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 1.5, 0.01);
+  for (WorkerCpu& worker : workers) {
+    EXPECT_NEAR(to_seconds(worker.get_cpu_time()), 0.5, 0.01);
+    EXPECT_NEAR(to_seconds(worker.read_run_queue_time(1s)), 0.5, 0.01);
+    EXPECT_GT(worker.measure_busy_fraction(1s), 0.99);
+  }
+  EXPECT_NEAR(to_seconds(cores->read_busy_time(1s)), 1.5, 0.01);
+  // One worker cannot use more than one core.
+  EXPECT_NEAR(to_seconds(keep_busy(node, std::span(workers).first(1), 2s, 3s)), 1, 0.01);
+}
+
+TEST(CpuModelTest, RunsNoWorkerWhileItsCoresAreStolen) {
+  const auto cores = std::make_shared<CorePool>(2);
+  ProcessCpu node(get_relay_costs(Role::kEdge, 1), cores);
+  std::array workers{WorkerCpu(&node, 0s)};
+  cores->steal_cores(0s, 300ms);
+  EXPECT_NEAR(to_seconds(keep_busy(node, workers, 0s, 1s)), 0.7, 0.01);
+  EXPECT_NEAR(to_seconds(cores->read_busy_time(1s)), 2 * 0.3 + 0.7, 0.01);
+}
+
+TEST(CpuModelTest, AClientWithoutCpuTimeMissesPacketsAndRecovers) {
+  for (const std::string keys : {R"(action = "throttle_cpu", target = "subscribers:*", percent = 10)",
+                                 R"(action = "steal", target = "subscribers:*", percent = 50, period_ms = 400)",
+                                 R"(action = "throttle_cpu", target = "publisher:*", percent = 1)",
+                                 R"(action = "steal", target = "publisher:*", percent = 100, period_ms = 4000)"}) {
+    const Report report =
+        SmallNetwork{.events = "{at_s = 6, duration_s = 4, gaps_allowed = true, " + keys + "}"}.simulate();
+    expect_pass(report);
+    EXPECT_GT(report["packets"]["excused"], 100) << keys;
+  }
+}
+
+TEST(CpuModelTest, AFullSocketBufferDropsDatagrams) {
+  const auto count_drops = [](int buffer_kib) {
+    SmallNetwork network{.duration_s = 8,
+                         .events = R"({at_s = 4, action = "pause", target = "edge:*:*", duration_s = 0.2})"};
+    network.topology += fmt::format(", socket_buffer_kib = {}", buffer_kib);
+    return network.simulate()["simulation"]["socket_drops"]["edge"].get<int>();
+  };
+  EXPECT_EQ(count_drops(4096), 0);
+  EXPECT_GT(count_drops(8), 0);
+}
+
 TEST(CpuModelTest, HoldsAThrottledRelayToItsShareSoThatItCannotDeliverEverything) {
   const Plan plan =
       SmallNetwork{
