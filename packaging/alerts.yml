@@ -77,8 +77,11 @@ groups:
         annotations:
           summary: "Feed {{ $labels.feed }} has only {{ $value }} s left for repairs"
 
+      # If no path works, the peer may be down, and FeedrelayLinkDown fires.
       - alert: FeedrelayPathImpaired
-        expr: feedrelay_upstream_path_state{state!="healthy"} == 1
+        expr: >
+          feedrelay_upstream_path_state{state!="healthy"} == 1
+          unless (feedrelay_upstream_path_state{state="down"} and on (instance, upstream) feedrelay_upstream_healthy == 0)
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -99,11 +102,15 @@ groups:
           summary: "Publisher {{ $labels.instance }} has packets that are unsaved after {{ $value }} s"
 
       - alert: FeedrelayRegionNearlyFull
-        expr: feedrelay_admission_load_bytes_per_second / (feedrelay_admission_budget_bytes_per_second > 0) > 0.9
+        expr: >
+          feedrelay_admission_load_bytes_per_second / (feedrelay_admission_budget_bytes_per_second > 0) > 0.9
+          or feedrelay_admission_load_bytes_per_second
+          / (feedrelay_admission_load_bytes_per_second + feedrelay_admission_headroom_bytes_per_second) > 0.9
+          and feedrelay_admission_budget_bytes_per_second > 0
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The region of {{ $labels.instance }} has admitted {{ $value | humanizePercentage }} of its budget"
+          summary: "The region of {{ $labels.instance }} has admitted {{ $value | humanizePercentage }} of its budget or capacity"
 
       - alert: FeedrelayRefusals
         expr: increase(feedrelay_admission_refusals_total[5m]) > 0

@@ -39,6 +39,7 @@ GrantRecord parse_record(const std::string& text) {
     } else if (absl::Time time; key == "issued" && absl::ParseTime(absl::RFC3339_full, value, &time, nullptr)) {
       record.issue_time = absl::ToChronoTime(time);
     } else {
+      record.has_location |= key == "region" || key == "venue";
       if (key == "not_before") record.not_before = value;
       record.rights += fmt::format("{}{}={}", record.rights.empty() ? "" : " ", key, value);
     }

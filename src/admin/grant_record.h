@@ -19,6 +19,7 @@ struct GrantRecord {
   std::string not_before;
   std::string rights;  // The other properties, on one line.
   WallTime issue_time;
+  bool has_location = false;  // A region or a venue. A grant of release 0.1.0 has none, and is valid in all.
 
   // Has only the fields that decide which revocations apply.
   Identity to_identity() const {

@@ -50,10 +50,11 @@ struct PlacementRequest {
   std::string feed;
   bool is_failover = false;  // Skips the queue. The edge, not the directory, verifies the ticket.
   std::vector<std::string> excluded_edges;
+  uint32_t requester_id = 0;  // The same in all requests of one subscription.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sequence, feed, is_failover, excluded_edges);
+    visit(sequence, feed, is_failover, excluded_edges, requester_id);
   }
 };
 
@@ -330,6 +331,7 @@ struct ReplacedClaim {
 
 // The tickets of an ended subscription, up to `admission_time`.
 struct VoidTicket {
+  static constexpr size_t kMaxCountPerEdge = 8192;  // Newer notices wait behind these, for up to 1.3 s.
   SubscriptionKey subscription;
   WallTime admission_time;
 

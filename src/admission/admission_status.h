@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/waiting_list.h"
 #include "base/units.h"
 
 namespace feedrelay {
@@ -25,9 +26,11 @@ struct AdmissionStatus {
   std::vector<EdgeLoadStatus> edges;  // On a gateway, every edge of the region. On an edge, itself.
   DataRate region_budget;             // Gateways only: the declared load up to which newcomers are admitted.
   DataRate region_load;               // Gateways only.
-  size_t queue_length = 0;            // Requests that wait for capacity (gateway) or for a gateway's answer (edge).
-  uint64_t accepted_requests = 0;     // New subscriptions directed (gateway) or admitted (edge).
-  uint64_t failover_requests = 0;     // The same for existing subscriptions.
+  DataRate region_headroom;           // Gateways only: what it would admit now, by measured capacity too.
+  std::vector<WaitingRequests> waiting_requests;  // Gateways only.
+  size_t queue_length = 0;         // Requests that wait for capacity (gateway) or for a gateway's answer (edge).
+  uint64_t accepted_requests = 0;  // New subscriptions directed (gateway) or admitted (edge).
+  uint64_t failover_requests = 0;  // The same for existing subscriptions.
   uint64_t queued_requests = 0;
   std::map<std::string, uint64_t, std::less<>> refusals;  // By reason.
   uint64_t invalid_messages = 0;

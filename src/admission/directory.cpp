@@ -12,6 +12,8 @@
 #include "admission/placement.h"
 #include "admission/region_clock.h"
 #include "admission/report_schedule.h"
+#include "admission/void_ticket_replicas.h"
+#include "admission/waiting_list.h"
 
 namespace feedrelay {
 namespace {
@@ -71,6 +73,7 @@ class Directory final : public RelayAdmissionService {
     if (node_names_.erase(peer) > 0) ledger_.mark_edge_down(peer, now);
     if (const auto client = clients_.find(peer); client != clients_.end()) {
       leave_queue(client->second);
+      waiting_list_.close_connection(now, peer);
       clients_.erase(client);
     }
   }
@@ -95,7 +98,9 @@ class Directory final : public RelayAdmissionService {
     const RegionTotals totals = region_.compute_totals(now);
     status.region_budget = region_.get_budget(now, totals, {});
     status.region_load = totals.load;
+    status.region_headroom = measure_headroom(now, totals);
     status.queue_length = queue_.size();
+    status.waiting_requests = waiting_list_.list_requests(now);
     for (const EdgeView& edge : region_.get_edges()) {
       const bool is_live = edge.is_live(now);
       const EdgeReport report = is_live ? edge.report : EdgeReport{};
@@ -120,6 +125,17 @@ class Directory final : public RelayAdmissionService {
     std::optional<QueueKey> queue_key;
   };
 
+  // The declared bitrate that the region would admit now, within its budget and its edges' measured capacity.
+  DataRate measure_headroom(Instant now, const RegionTotals& totals) const {
+    if (config_->feeds.empty() || pacer_.has_shortage()) return {};
+    const DataRate bitrate = std::ranges::min(config_->feeds, {}, &FeedConfig::bitrate).bitrate;
+    if (region_.check_budget(now, totals, {.bitrate = bitrate, .priority = totals.waiting_priority}, false) !=
+        Denial::kNone)
+      return {};
+    const DataRate budget_room = region_.get_budget(now, totals, bitrate) - totals.load - totals.unaccounted_load;
+    return std::min(budget_room, sum_edge_room(region_, {.now = now, .bitrate = bitrate}));
+  }
+
   EdgeView* find_edge(PeerId peer) {
     const auto name = node_names_.find(peer);
     return name != node_names_.end() ? region_.find_edge(name->second) : nullptr;
@@ -141,7 +157,7 @@ class Directory final : public RelayAdmissionService {
     const std::optional<ClaimReport> report = decode_message<ClaimReport>(message);
     if (!report || report->notices.size() > ClaimReport::kMaxNotices) return false;
     // An older report could undo a newer one. Its notices are repeated.
-    if (edge->peer == peer && report->sequence >= edge->report.sequence) audit_claims(now, peer, *report);
+    if (edge->peer == peer && report->sequence >= edge->report.sequence) audit_claims(now, *edge, peer, *report);
     return true;
   }
 
@@ -176,6 +192,7 @@ class Directory final : public RelayAdmissionService {
       host_.send_message(peer, encode_reply(VacancyReport{report.sequence, list_vacancies(region_, query)}));
     }
     send_revocations(ledger_.audit_subscriptions(now), {});
+    send_void_tickets(now, edge);
   }
 
   BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
@@ -223,19 +240,44 @@ class Directory final : public RelayAdmissionService {
     return {request.id};
   }
 
-  void audit_claims(Instant now, PeerId edge, const ClaimReport& report) {
+  void audit_claims(Instant now, const EdgeView& edge, PeerId peer, const ClaimReport& report) {
     std::vector<ClaimLedger::Revocation> revocations;
     ClaimReportReply reply;
     std::set<HolderKey> limited_holders;
     for (const ClaimNotice& notice : report.notices) {
-      std::ranges::copy(ledger_.apply_notice(now, edge, notice), std::back_inserter(revocations));
+      std::ranges::copy(ledger_.apply_notice(now, peer, notice), std::back_inserter(revocations));
       if (notice.max_subscriptions > 0) limited_holders.insert(notice.subscription.holder);
+      if (notice.is_ticket_void)
+        void_tickets_.add_ticket(now, edge.contact.name, {notice.subscription, notice.admission_time}, true);
       reply.acknowledged_sequences.push_back(notice.sequence);
     }
-    reply.void_tickets = ledger_.take_void_tickets();
     for (const HolderKey holder : limited_holders)
       std::ranges::copy(ledger_.audit_limit(now, holder), std::back_inserter(revocations));
-    send_revocations(revocations, {{edge, std::move(reply)}});
+    send_revocations(revocations, {{peer, std::move(reply)}});
+    replicate_void_tickets(now, edge, ledger_.take_void_tickets());
+  }
+
+  // To `first_edge` and the live ones that follow it.
+  void replicate_void_tickets(Instant now, const EdgeView& first_edge, const std::vector<VoidTicket>& tickets) {
+    const std::vector<EdgeView>& edges = region_.get_edges();
+    size_t replica_count = 0;
+    for (size_t step = 0; !tickets.empty() && step < edges.size(); ++step) {
+      const EdgeView& edge = edges[(static_cast<size_t>(&first_edge - edges.data()) + step) % edges.size()];
+      if (step > 0 && !edge.is_live(now)) continue;
+      for (const VoidTicket& ticket : tickets) void_tickets_.add_ticket(now, edge.contact.name, ticket, false);
+      send_void_tickets(now, edge);
+      if (++replica_count == VoidTicketReplicas::kEdgeCount) return;
+    }
+  }
+
+  // An edge obeys only its coordinator.
+  void send_void_tickets(Instant now, const EdgeView& edge) {
+    while (edge.peer && edge.report.is_for_coordinator) {
+      const ClaimReportReply reply{.void_tickets =
+                                       void_tickets_.take_unsent_tickets(now, edge.contact.name, *edge.peer)};
+      if (reply.void_tickets.empty()) return;
+      host_.send_message(*edge.peer, encode_message(reply));
+    }
   }
 
   // Adds `revocations` to `replies`, and sends those. The revocations of a ClaimReport's own notices come first, so
@@ -305,10 +347,11 @@ class Directory final : public RelayAdmissionService {
     if (is_repeated) return send_reply(client);
     leave_queue(client);
     client.request = std::move(request);
+    if (client.request.is_failover) waiting_list_.remove_request(client.peer);
     if (const Denial denial = check_grant(*config_, client.identity, client.request.feed,
                                           config_->find_node(name_)->region, environment_.get_wall_time(now));
         denial != Denial::kNone) {
-      return refuse_request(client, denial);
+      return refuse_request(now, client, denial);
     }
     client.bitrate = config_->find_feed(client.request.feed)->bitrate;
     if (client.request.is_failover) return direct_failover(now, client);
@@ -321,8 +364,8 @@ class Directory final : public RelayAdmissionService {
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
     if (denial != Denial::kNone && !pacer_.has_shortage()) schedule_.raise_alert(now);
-    if (denial == Denial::kSubscriptionLimit) return refuse_request(client, denial);
-    if (defers_to_other_gateways(now, denial)) return refuse_request(client, Denial::kNoEdgeAvailable);
+    if (denial == Denial::kSubscriptionLimit) return refuse_request(now, client, denial);
+    if (defers_to_other_gateways(now, denial)) return refuse_request(now, client, Denial::kNoEdgeAvailable);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
   }
 
@@ -333,7 +376,7 @@ class Directory final : public RelayAdmissionService {
     client.reply.edges = draw_failover_edges(region_, {now, 0, client.bitrate, client.request.excluded_edges},
                                              kPlacedEdgeCount, random_);
     if (client.reply.edges.empty())
-      return refuse_request(client, explain_missing_edge(region_, {now, 0, client.bitrate}));
+      return refuse_request(now, client, explain_missing_edge(region_, {now, 0, client.bitrate}));
     send_reply(client);
   }
 
@@ -376,6 +419,7 @@ class Directory final : public RelayAdmissionService {
     client.reply.edges = draw_standby_edges(region_, query, kPlacedEdgeCount - 1, placement_counts_[query.feed]++);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
+    waiting_list_.remove_request(client.peer);
     send_reply(client);
     return Denial::kNone;
   }
@@ -392,15 +436,16 @@ class Directory final : public RelayAdmissionService {
     if (queue_.size() > kMaxQueueLength) {
       Client& last = *queue_.rbegin()->second;
       const Denial last_denial = check_request(now, last);
-      refuse_request(last, last_denial != Denial::kNone ? last_denial : Denial::kCapacityUnconfirmed);
+      refuse_request(now, last, last_denial != Denial::kNone ? last_denial : Denial::kCapacityUnconfirmed);
     }
-    if (client.queue_key && denial != Denial::kNone) report_queued(client, denial);
+    if (client.queue_key && denial != Denial::kNone) report_queued(now, client, denial);
   }
 
-  void report_queued(Client& client, Denial denial) {
+  void report_queued(Instant now, Client& client, Denial denial) {
     const bool is_first_answer = client.reply.verdict.decision != Decision::kQueued;
     if (!is_first_answer && client.reply.verdict.reason == get_reason_name(denial)) return;
     client.reply = {.verdict = make_verdict(Decision::kQueued, denial)};
+    record_waiting(now, client, denial, RequestOutcome::kQueued);
     if (!is_first_answer) return;  // The client's next repetition fetches the new reason.
     ++status_.queued_requests;
     send_reply(client);
@@ -419,12 +464,12 @@ class Directory final : public RelayAdmissionService {
         hold_priority(now, client.identity.grant.priority);
         leave_queue(client);
       } else if (defers_to_other_gateways(now, denial)) {
-        refuse_request(client, Denial::kNoEdgeAvailable);
+        refuse_request(now, client, Denial::kNoEdgeAvailable);
       } else if (denial == Denial::kSubscriptionLimit || has_timed_out(now, client) ||
                  now - client.request_time >= kQueuedSilenceTimeout) {
-        refuse_request(client, denial);
+        refuse_request(now, client, denial);
       } else {
-        report_queued(client, denial);
+        report_queued(now, client, denial);
       }
     }
   }
@@ -440,11 +485,18 @@ class Directory final : public RelayAdmissionService {
     client.queue_key.reset();
   }
 
-  void refuse_request(Client& client, Denial denial) {
+  void refuse_request(Instant now, Client& client, Denial denial) {
     leave_queue(client);
     client.reply = {.verdict = make_verdict(Decision::kRefused, denial)};
     ++status_.refusals[client.reply.verdict.reason];
+    record_waiting(now, client, denial, is_final(denial) ? RequestOutcome::kRejected : RequestOutcome::kRefused);
     send_reply(client);
+  }
+
+  // The delivery records have the subscriptions that fail over.
+  void record_waiting(Instant now, const Client& client, Denial denial, RequestOutcome state) {
+    if (!client.request.is_failover)
+      waiting_list_.set_request(now, client.peer, client.identity.name, client.request.requester_id, denial, state);
   }
 
   void send_reply(Client& client) {
@@ -465,6 +517,8 @@ class Directory final : public RelayAdmissionService {
   ClaimLedger ledger_;
   ReportSchedule schedule_{region_, host_};
   AdmissionPacer pacer_;
+  WaitingList waiting_list_;
+  VoidTicketReplicas void_tickets_;
   RegionTotals totals_;
   Instant totals_time_ = kLongAgo;
   Instant partial_view_since_ = kNever;

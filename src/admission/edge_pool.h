@@ -57,6 +57,7 @@ class EdgePool {
   EdgePool(std::string feed, uint64_t subscription_id, SubscriberHost& host);
 
   const std::string& get_feed() const { return feed_; }
+  uint64_t get_subscription_id() const { return subscription_id_; }
   // True once an edge has accepted the subscription.
   // While it is throttled, a claim that has not changed is repeated rarely.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }

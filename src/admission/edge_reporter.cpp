@@ -15,8 +15,6 @@ constexpr double kMinKnownEdgeFraction = 0.9;
 // Bounds the burst of a report, and the memory for a gateway that does not answer.
 constexpr size_t kMaxNoticesPerReport = 12 * ClaimReport::kMaxNotices;
 constexpr size_t kMaxNoticeCount = 65'536;
-// Newer notices wait behind these, for up to 1.3 s.
-constexpr size_t kMaxVoidTicketCount = 8192;
 constexpr Duration kVacancyLifetime = kEdgeReportInterval + kEdgeReportTimeout;
 
 }  // namespace
@@ -168,7 +166,7 @@ void EdgeReporter::add_notice(ClaimNotice notice) {
 }
 
 void EdgeReporter::add_void_ticket(Instant now, const VoidTicket& ticket) {
-  if (void_tickets_.size() == kMaxVoidTicketCount) void_tickets_.pop_front();
+  if (void_tickets_.size() == VoidTicket::kMaxCountPerEdge) void_tickets_.pop_front();
   void_tickets_.emplace_back(now, ticket);
 }
 

@@ -75,7 +75,8 @@ void EdgeSearch::ask_directory(Instant now) {
   if (directory_.has_request()) return;
   if (now < request_time_) return wakeup_.schedule(request_time_);
   ++request_count_;
-  directory_.start_request(now, {0, pool_.get_feed(), pool_.is_accepted(), pool_.list_tried_edges(now)},
+  const auto requester_id = static_cast<uint32_t>(pool_.get_subscription_id());
+  directory_.start_request(now, {0, pool_.get_feed(), pool_.is_accepted(), pool_.list_tried_edges(now), requester_id},
                            pool_.is_accepted() && pool_.has_spare_time());
 }
 

@@ -129,6 +129,15 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   return std::ranges::min(options, {}, get_rank).edge;
 }
 
+DataRate sum_edge_room(const RegionView& region, const PlacementQuery& query) {
+  DataRate room;
+  for (const EdgeView& edge : region.get_edges()) {
+    if (can_serve(edge, query) && query.bitrate <= edge.report.room)
+      room += std::min(get_free_rate(edge), edge.report.room);
+  }
+  return room;
+}
+
 Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query) {
   Denial denial = Denial::kNoEdgeAvailable;
   for (const EdgeView& edge : region.get_edges()) {

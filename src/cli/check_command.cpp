@@ -1,5 +1,8 @@
 // feedrelay check: validates files without starting anything.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
+#include <map>
 
 #include "admin/config_file.h"
 #include "admin/credential_files.h"
@@ -16,7 +19,25 @@ struct CheckOptions {
 };
 
 std::string describe_credentials(const Credentials& credentials) {
-  return describe_identity(credentials.get_identity());
+  const Identity& identity = credentials.get_identity();
+  if (!identity.is_node && identity.grant.region.empty() && identity.grant.venue.empty())
+    spdlog::warn("the grant of {} is valid in every region and venue", identity.name);
+  return describe_identity(identity);
+}
+
+// Any two archives may hold a packet's two copies, and a host cannot see what its virtual disk or file server shares.
+void warn_of_adjacent_archives(const NetworkConfig& config) {
+  std::map<std::string, std::vector<std::string>> archives_by_region;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kArchive) archives_by_region[node.region].push_back(node.name);
+  }
+  for (const auto& [region, archives] : archives_by_region) {
+    if (archives.size() < 2) continue;
+    spdlog::warn(
+        "the archives {} are in region {}, and count as separate copies; make sure that their virtual disks or file "
+        "servers share no hardware, which they cannot detect",
+        fmt::join(archives, ", "), region);
+  }
 }
 
 Result<std::string> describe_file(const CheckOptions& options) {
@@ -27,7 +48,10 @@ Result<std::string> describe_file(const CheckOptions& options) {
   }
   const Result<NetworkConfig> config = load_network_config(options.config_path);
   if (!config) return tl::unexpected(config.error());
-  if (!options.node_name) return format_network_config(*config);
+  if (!options.node_name) {
+    warn_of_adjacent_archives(*config);
+    return format_network_config(*config);
+  }
   if (config->find_node(*options.node_name) == nullptr) {
     return make_error("{} has no node named \"{}\"", options.config_path, *options.node_name);
   }

@@ -1,4 +1,6 @@
 // feedrelay grants: lists the certificates that the authority has issued.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <map>
@@ -66,8 +68,14 @@ ExitStatus run_grants(const std::string& config_path, std::optional<double> expi
   };
   print_row("NAME", "SERIAL", "STATE", "EXPIRES", "RIGHTS");
   for (const GrantRecord& record : *records) {
-    print_row(record.name, record.serial, describe_state(states, record, now), record.expiry,
-              record.is_node ? "node" : record.rights);
+    const std::string_view state = describe_state(states, record, now);
+    const bool is_unrestricted = !record.is_node && !record.has_location;
+    print_row(record.name, record.serial, state, record.expiry,
+              record.is_node ? "node" : (is_unrestricted ? "region=* venue=* " : "") + record.rights);
+    if (is_unrestricted && state != "revoked" && state != "expired") {
+      spdlog::warn("grant {} of {} is valid in every region and venue; to restrict it, revoke it and issue another",
+                   record.serial, record.name);
+    }
   }
   return expiring_days ? ExitStatus::kFailure : ExitStatus::kSuccess;
 }

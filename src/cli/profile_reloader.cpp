@@ -30,9 +30,9 @@ Result<ProfileUpdate> ProfileReloader::reload_profile(const std::vector<std::str
   return ProfileUpdate{profile->gateways, credentials};
 }
 
-Identity ProfileReloader::get_identity() const {
+Credentials ProfileReloader::get_credentials() const {
   const std::lock_guard lock(mutex_);
-  return credentials_.get_identity();
+  return credentials_;
 }
 
 Result<> ProfileReloader::check_certificate(const Identity& identity, const std::vector<std::string>& feeds,

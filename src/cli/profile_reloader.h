@@ -26,7 +26,8 @@ class ProfileReloader {
   // Fails, and changes nothing, if the file is invalid or a new certificate in it would end one of `feeds`.
   Result<ProfileUpdate> reload_profile(const std::vector<std::string>& feeds, WallTime now);
   // Callable from any thread.
-  Identity get_identity() const;
+  Credentials get_credentials() const;
+  Identity get_identity() const { return get_credentials().get_identity(); }
 
  private:
   Result<> check_certificate(const Identity& identity, const std::vector<std::string>& feeds, WallTime now) const;

@@ -153,6 +153,7 @@ ExitStatus PublishSession::run() {
                             write_link_problems(monitor.get_sample().status.links, setup_.interfaces, report);
                             write_status(*sampler.get_latest(), report);
                             write_certificate_status(setup_.credentials.get_identity(), read_wall_clock(), report);
+                            write_revocation_status(setup_.credentials.get_revocations(), read_wall_clock(), report);
                             if (!spool_root_.empty()) write_disk_status(spool_root_, report);
                           }});
   if (!admin_server) return report_setup_failure(admin_server.error());

@@ -95,6 +95,7 @@ ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Re
          write_uplink_status(monitor.get_sample().status.links, setup.interfaces, report);
          write_delivery_status(receivers, report);
          write_certificate_status(reloader.get_identity(), read_wall_clock(), report);
+         write_revocation_status(reloader.get_credentials().get_revocations(), read_wall_clock(), report);
        }});
   if (!admin_server) return report_setup_failure(admin_server.error());
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admission/admission_policy.h"
 #include "monitoring/delivery_report.h"
 
 namespace feedrelay {
@@ -40,13 +41,7 @@ class Assessment {
     add_nodes();
     add_paths();
     add_feeds();
-    for (const json& region : view.at("regions")) {
-      if (const uint64_t length = region.at("queue_length"); length > 0) {
-        add_risk(false, region.at("name"), fmt::format("{} queued", length));
-      } else if (region.at("refusing").get<bool>()) {
-        add_risk(false, region.at("name"), "full: it has just refused subscriptions");
-      }
-    }
+    add_requests();
     std::stable_partition(problems_.begin(), problems_.end(),
                           [](const json& problem) { return problem.at("severity") != "warning"; });
   }
@@ -98,6 +93,27 @@ class Assessment {
       const bool is_explained =
           !reachable_regions_.contains(region) && std::ranges::count(delivery_.outages, region, &Outage::subject) > 0;
       if (!is_explained) add_risk(is_failure, format_names(names), symptom);
+    }
+  }
+
+  // A rights-holder that is at its limit, or early, shows no fault of the network.
+  void add_requests() {
+    std::map<std::string, std::pair<std::map<std::string, size_t>, std::set<std::string>>> regions;
+    for (const json& request : view_.at("requests")) {
+      const std::string reason = request.at("reason");
+      if (request.at("count") == 0 || reason == get_reason_name(Denial::kSubscriptionLimit) ||
+          reason == get_reason_name(Denial::kGrantNotStarted))
+        continue;
+      auto& [counts, clients] = regions[request.at("region")];
+      counts[fmt::format("{} as {}", request.at("state").get<std::string>(), reason)] +=
+          request.at("count").get<size_t>();
+      clients.insert(request.at("client"));
+    }
+    for (const auto& [region, waiting] : regions) {
+      std::vector<std::string> parts;
+      for (const auto& [answer, count] : waiting.first) parts.push_back(fmt::format("{} {}", count, answer));
+      add_risk(false, region, fmt::format("requests without service: {}", fmt::join(parts, ", ")));
+      problems_.back()["clients"] = waiting.second;
     }
   }
 

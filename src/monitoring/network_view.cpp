@@ -5,25 +5,14 @@
 #include <tuple>
 
 #include "monitoring/network_health.h"
-#include "monitoring/node_report.h"
+#include "monitoring/path_view.h"
+#include "monitoring/request_view.h"
+#include "monitoring/view_values.h"
 
 namespace feedrelay {
 namespace {
 
 using nlohmann::json;
-
-json format_rate(DataRate rate) {
-  return rate >= kUnlimitedRate ? json(nullptr) : json(static_cast<uint64_t>(rate.bytes_per_second));
-}
-
-json format_duration(const std::optional<Duration>& duration) {
-  return duration ? json(static_cast<double>(*duration / 1us) / 1e6) : json(nullptr);
-}
-
-const NodeSummary* find_summary(const NodeSummaries& summaries, const std::string& name) {
-  const auto found = summaries.find(name);
-  return found == summaries.end() ? nullptr : &found->second;
-}
 
 json format_refusals(const std::vector<RefusalSummary>& refusals) {
   json counts = json::object();
@@ -34,6 +23,7 @@ json format_refusals(const std::vector<RefusalSummary>& refusals) {
 json format_counts(const SubscriptionCounts& counts) {
   return {{"subscriptions", counts.total},
           {"on_air_subscriptions", counts.get_count(Outcome::kOnAir)},
+          {"waiting_subscriptions", counts.get_count(Outcome::kOffAir)},
           {"affected_subscriptions", counts.affected}};
 }
 
@@ -50,8 +40,8 @@ json create_node(const NodeConfig& node, const NodeSummary* summary) {
                {"problem", load.first_problem},
                {"problem_count", load.problem_count},
                {"busy_ratio", load.busy_ppm / kPartsPerMillion},
-               {"sent_bytes_per_second", format_rate(load.send_rate)},
-               {"uplink_bytes_per_second", format_rate(node.uplink_rate)},
+               {"sent_bytes_per_second", create_rate_value(load.send_rate)},
+               {"uplink_bytes_per_second", create_rate_value(node.uplink_rate)},
                {"subscriptions", load.subscription_count},
                {"feeds", load.feed_count},
                {"queue_length", load.queue_length},
@@ -62,19 +52,20 @@ json create_node(const NodeConfig& node, const NodeSummary* summary) {
 struct RegionTotals {
   size_t node_count = 0;
   size_t healthy_node_count = 0;
-  uint64_t queue_length = 0;
-  uint64_t overdue_queue_length = 0;
-  bool is_refusing = false;
-  DataRate send_rate;  // Of the edges, like admitted_rate.
+  bool has_gateway = false;  // One that is reachable.
+  DataRate send_rate;        // Of the edges, like admitted_rate.
   DataRate admitted_rate;
   DataRate overdue_admitted_rate;
   DataRate budget_rate;
+  std::optional<DataRate> headroom;
+  DataRate overdue_headroom;
   std::map<std::string, uint64_t> refusals;
 
   void add_load(Role role, const LoadSummary& load) {
     healthy_node_count += load.problem_count == 0 ? 1 : 0;
-    (load.is_overdue ? overdue_queue_length : queue_length) += load.queue_length;
-    is_refusing |= load.is_refusing;
+    has_gateway |= role == Role::kGateway;
+    if (role == Role::kGateway && load.is_overdue) overdue_headroom = std::max(overdue_headroom, load.headroom);
+    if (role == Role::kGateway && !load.is_overdue) headroom = std::max(headroom.value_or(DataRate{}), load.headroom);
     budget_rate = std::max(budget_rate, load.budget_rate);
     for (const RefusalSummary& refusal : load.refusals) refusals[refusal.reason] += refusal.count;
     if (role != Role::kEdge) return;
@@ -83,13 +74,16 @@ struct RegionTotals {
   }
 
   // Other nodes may have taken over from an overdue one, and a subscription must count once.
-  uint64_t get_queue_length() const { return std::max(queue_length, overdue_queue_length); }
   DataRate get_admitted_rate(DataRate recorded_rate) const {
     return std::clamp(recorded_rate, admitted_rate, admitted_rate + overdue_admitted_rate);
   }
 };
 
-json create_regions(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
+// The rates of edges without an uplink rate are a large fraction of kUnlimitedRate.
+bool is_limited(DataRate rate) { return rate < kUnlimitedRate * 0.1; }
+
+json create_regions(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery,
+                    const json& requests) {
   std::map<std::string, RegionTotals> regions;
   for (const NodeConfig& node : config.nodes) {
     RegionTotals& totals = regions[node.region];
@@ -99,101 +93,23 @@ json create_regions(const NetworkConfig& config, const NodeSummaries& summaries,
   }
   json views = json::array();
   for (const auto& [name, totals] : regions) {
-    // The budget of edges without an uplink rate is a large fraction of kUnlimitedRate.
-    const bool has_budget = totals.budget_rate > DataRate{} && totals.budget_rate < kUnlimitedRate * 0.1;
+    const bool has_budget = totals.budget_rate > DataRate{} && is_limited(totals.budget_rate);
+    const DataRate headroom = totals.headroom.value_or(totals.overdue_headroom);
     const auto counts = delivery.counts_by_region.find(name);
     const DataRate recorded_rate =
         counts != delivery.counts_by_region.end() ? counts->second.declared_rate : DataRate{};
     views.push_back({{"name", name},
                      {"nodes", totals.node_count},
                      {"healthy_nodes", totals.healthy_node_count},
-                     {"queue_length", totals.get_queue_length()},
-                     {"refusing", totals.is_refusing},
-                     {"sent_bytes_per_second", format_rate(totals.send_rate)},
-                     {"admitted_bytes_per_second", format_rate(totals.get_admitted_rate(recorded_rate))},
-                     {"budget_bytes_per_second", format_rate(has_budget ? totals.budget_rate : kUnlimitedRate)},
+                     {"state", totals.has_gateway ? "reachable" : "unknown"},
+                     {"sent_bytes_per_second", create_rate_value(totals.send_rate)},
+                     {"admitted_bytes_per_second", create_rate_value(totals.get_admitted_rate(recorded_rate))},
+                     {"budget_bytes_per_second", create_rate_value(has_budget ? totals.budget_rate : kUnlimitedRate)},
+                     {"headroom_bytes_per_second",
+                      create_rate_value(totals.has_gateway && is_limited(headroom) ? headroom : kUnlimitedRate)},
                      {"refusals", totals.refusals}});
+    views.back().update(count_requests(requests, name));
     views.back().update(format_counts(delivery.counts_by_region, name));
-  }
-  return views;
-}
-
-// One path, over all the links that share it.
-class PathTotals {
- public:
-  void add_path(const PathSummary& path) {
-    ++state_counts_[path.state];
-    rate_ += path.rate;
-    if (path.state == PathState::kDown) return;
-    ++working_count_;
-    round_trip_sum_ += path.round_trip / 1.0s;
-    loss_sum_ += path.loss_ppm / kPartsPerMillion;
-  }
-
-  json create_view() const {
-    const auto get_mean = [&](double sum) { return working_count_ == 0 ? json(nullptr) : json(sum / working_count_); };
-    return {{"state", get_state_name()},
-            {"round_trip_seconds", get_mean(round_trip_sum_)},
-            {"loss_ratio", get_mean(loss_sum_)},
-            {"bytes_per_second", format_rate(rate_)}};
-  }
-
- private:
-  // The most common state among the links that are up: a link that is down alone indicates its gateway, not the path.
-  std::string_view get_state_name() const {
-    if (state_counts_.empty()) return "unknown";
-    PathState state = PathState::kDown;
-    size_t largest_count = 0;
-    for (const auto& [candidate, count] : state_counts_) {
-      if (candidate != PathState::kDown && count >= largest_count)
-        std::tie(state, largest_count) = std::pair{candidate, count};
-    }
-    return get_path_state_name(state);
-  }
-
-  std::map<PathState, size_t> state_counts_;
-  DataRate rate_;
-  double working_count_ = 0;
-  double round_trip_sum_ = 0;
-  double loss_sum_ = 0;
-};
-
-using PathKey = std::tuple<std::string, std::string, size_t>;  // From, to and the path index.
-
-void add_link(std::map<PathKey, PathTotals>& paths, const PathKey& first_key, size_t path_count,
-              const NodeSummary* receiver, const std::string& upstream) {
-  for (PathKey key = first_key; std::get<size_t>(key) < path_count; ++std::get<size_t>(key)) {
-    PathTotals& totals = paths[key];
-    if (receiver == nullptr) continue;
-    const auto link = std::find_if(receiver->links.begin(), receiver->links.end(),
-                                   [&](const LinkSummary& candidate) { return candidate.upstream == upstream; });
-    if (link == receiver->links.end()) continue;
-    const size_t index = std::get<size_t>(key);
-    totals.add_path(index < link->paths.size() ? link->paths[index] : PathSummary{});
-  }
-}
-
-// The paths into gateways from the nodes of `sender_role`: other regions' gateways, or the own region's ingests.
-json create_paths(const NetworkConfig& config, const NodeSummaries& summaries, Role sender_role) {
-  const bool is_backbone = sender_role == Role::kGateway;
-  std::map<PathKey, PathTotals> paths;
-  for (const NodeConfig& gateway : config.nodes) {
-    if (gateway.role != Role::kGateway) continue;
-    for (const NodeConfig& sender : config.nodes) {
-      if (sender.role != sender_role || (sender.region != gateway.region) != is_backbone) continue;
-      add_link(paths, {is_backbone ? sender.region : sender.name, gateway.region, 0},
-               config.get_routes(gateway, sender).size(), find_summary(summaries, gateway.name), sender.name);
-    }
-  }
-  json views = json::array();
-  for (const auto& [key, totals] : paths) {
-    const auto& [from, to, index] = key;
-    const bool has_capacity = is_backbone && index < config.path_rates.size();
-    json& view = views.emplace_back(totals.create_view());
-    view.update({{"from", from},
-                 {"to", to},
-                 {"index", index},
-                 {"capacity_bytes_per_second", format_rate(has_capacity ? config.path_rates[index] : kUnlimitedRate)}});
   }
   return views;
 }
@@ -208,6 +124,7 @@ struct FeedTotals {
 
   void add_feed(const NodeConfig& node, const FeedSummary& feed) {
     save_lag = std::max(save_lag, feed.save_lag);
+    if (feed.is_awaited) return;
     if (!feed.is_flowing) {
       stalled_nodes.insert(node.name);
       return;
@@ -242,10 +159,10 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
          {"state", totals.get_state_name(event != delivery.feed_events.end() ? event->second : EventKind::kNone)},
          {"stalled_nodes", totals.stalled_nodes},
          {"regions", totals.regions},
-         {"bytes_per_second", format_rate(totals.bitrate)},
-         {"declared_bytes_per_second", format_rate(feed.bitrate)},
-         {"margin_seconds", format_duration(totals.margin)},
-         {"save_lag_seconds", format_duration(totals.save_lag)}});
+         {"bytes_per_second", create_rate_value(totals.bitrate)},
+         {"declared_bytes_per_second", create_rate_value(feed.bitrate)},
+         {"margin_seconds", create_duration_value(totals.margin)},
+         {"save_lag_seconds", create_duration_value(totals.save_lag)}});
     if (delivery.unknown_feeds.contains(feed.name) && !totals.is_flowing) views.back()["state"] = "unknown";
     views.back().update(format_counts(delivery.counts_by_feed, feed.name));
   }
@@ -257,10 +174,12 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
 json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
   json nodes = json::array();
   for (const NodeConfig& node : config.nodes) nodes.push_back(create_node(node, find_summary(summaries, node.name)));
-  json view{{"delay_seconds", format_duration(config.delay)},
-            {"regions", create_regions(config, summaries, delivery)},
-            {"paths", create_paths(config, summaries, Role::kGateway)},
-            {"venue_links", create_paths(config, summaries, Role::kIngest)},
+  const json requests = create_request_views(config, summaries);
+  json view{{"delay_seconds", create_duration_value(config.delay)},
+            {"regions", create_regions(config, summaries, delivery, requests)},
+            {"requests", requests},
+            {"paths", create_path_views(config, summaries, Role::kGateway)},
+            {"venue_links", create_path_views(config, summaries, Role::kIngest)},
             {"feeds", create_feeds(config, summaries, delivery)},
             {"nodes", std::move(nodes)}};
   view.update(format_counts(delivery.counts));

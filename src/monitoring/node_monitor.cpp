@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "admission/admission_policy.h"
 #include "monitoring/node_report.h"
 
 namespace feedrelay {
@@ -12,8 +11,10 @@ namespace {
 // Covers whole keyframe intervals of 0.5, 1 and 2 s, so that a constant bitrate reads as constant.
 constexpr Duration kRateWindow = 2s;
 constexpr Duration kMaxSampleAge = 2s;
-// A refused subscriber asks again within this time.
-constexpr Duration kRefusalMemory = 15s;
+// Of the time between two samples.
+constexpr Duration kStallThreshold = 750ms;
+// A request reaches the venue, and its first packets return and show in a rate, within this time.
+constexpr Duration kFeedStartTime = 2s;
 
 DataRate compute_rate(uint64_t previous_bytes, uint64_t bytes, Duration elapsed) {
   // A counter restarts from zero with its feed or connection.
@@ -59,20 +60,35 @@ class RateHistory {
   std::deque<Reading> history_;
 };
 
-class RefusalHistory {
+// Since when the worker has run, its feeds have been requested and its paths have failed.
+class StateHistory {
  public:
-  void mark_refusals(NodeSample& sample) {
-    if (!sample.status.admission) return;
-    uint64_t count = 0;
-    for (const auto& [reason, reason_count] : sample.status.admission->refusals)
-      count += reason == get_reason_name(Denial::kRegionFull) ? reason_count : 0;
-    if (std::exchange(count_, count) != count) refusal_time_ = sample.time;
-    sample.is_refusing = sample.time - refusal_time_ < kRefusalMemory;
+  void add_durations(NodeSample& sample) {
+    if (sample.time - std::exchange(sample_time_, sample.time) > kStallThreshold) run_start_time_ = sample.time;
+    sample.run_start_time = run_start_time_;
+    std::map<std::string, Instant> previous_times = std::exchange(request_times_, {});
+    for (auto& [name, flow] : sample.feed_flows) {
+      request_times_[name] = previous_times.try_emplace(name, sample.time).first->second;
+      flow.is_starting = sample.time - request_times_[name] < kFeedStartTime;
+    }
+    for (const LinkStatus& link : sample.status.links) {
+      if (!link.is_upstream) continue;
+      const auto [position, is_new] = healthy_times_.try_emplace(link.peer);
+      for (size_t index = 0; index < kMaxPaths; ++index) {
+        if (is_new || (index < link.paths.size() && link.paths[index].state == PathState::kHealthy))
+          position->second[index] = sample.time;
+        sample.path_fault_durations[link.peer][index] = sample.time - position->second[index];
+      }
+    }
+    std::erase_if(healthy_times_,
+                  [&](const auto& entry) { return !sample.path_fault_durations.contains(entry.first); });
   }
 
  private:
-  uint64_t count_ = 0;
-  Instant refusal_time_ = kLongAgo;
+  Instant sample_time_ = kLongAgo;
+  Instant run_start_time_;
+  std::map<std::string, Instant> request_times_;                         // By feed.
+  std::map<std::string, std::array<Instant, kMaxPaths>> healthy_times_;  // By upstream peer.
 };
 
 template <class Counters, class Fields>
@@ -113,7 +129,7 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
   std::vector<std::string> problems = find_own_problems(now, sample);
   for (const FeedStatus& feed : sample.status.feeds) {
     const FeedFlow& flow = sample.feed_flows.at(feed.name);
-    if (flow.is_flowing || flow.is_off_air) continue;
+    if (flow.is_flowing || flow.is_off_air || flow.is_starting) continue;
     problems.push_back(
         fmt::format("feed {} has {}", feed.name, feed.has_signal ? "a signal but no packets" : "no signal"));
   }
@@ -122,18 +138,17 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
 
 void NodeMonitor::add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
                              std::function<void(const NodeSample& sample)> on_sample) {
-  workers_.emplace_back(loop,
-                        [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
-                         history = RateHistory(), refusals = RefusalHistory(), is_first = true](Instant now) mutable {
-                          const double measured_fraction = loop.measure_busy_fraction(now);
-                          // The time before the first sample is start-up, not load.
-                          const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
-                          NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
-                          history.compute_rates(sample);
-                          refusals.mark_refusals(sample);
-                          if (on_sample) on_sample(sample);
-                          return sample;
-                        });
+  workers_.emplace_back(loop, [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
+                               history = RateHistory(), states = StateHistory(), is_first = true](Instant now) mutable {
+    const double measured_fraction = loop.measure_busy_fraction(now);
+    // The time before the first sample is start-up, not load.
+    const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
+    NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
+    history.compute_rates(sample);
+    states.add_durations(sample);
+    if (on_sample) on_sample(sample);
+    return sample;
+  });
 }
 
 NodeSample NodeMonitor::get_sample() const {
@@ -146,12 +161,21 @@ NodeSample NodeMonitor::get_sample() const {
     total.feed_flows.insert(sample->feed_flows.begin(), sample->feed_flows.end());
   }
   const std::lock_guard lock(off_air_mutex_);
-  for (auto& [name, flow] : total.feed_flows) flow.is_off_air = !flow.is_flowing && off_air_feeds_.contains(name);
+  for (auto& [name, flow] : total.feed_flows) {
+    flow.is_off_air = !flow.is_flowing && off_air_feeds_.contains(name);
+    flow.is_starting = is_relay_ && (flow.is_starting || air_start_times_.contains(name));
+  }
   return total;
 }
 
 void NodeMonitor::set_off_air_feeds(std::set<std::string> feeds) {
   const std::lock_guard lock(off_air_mutex_);
+  is_relay_ = true;
+  const Instant now = read_monotonic_clock();
+  std::erase_if(air_start_times_, [now](const auto& entry) { return now - entry.second >= kFeedStartTime; });
+  for (const std::string& feed : off_air_feeds_) {
+    if (!feeds.contains(feed)) air_start_times_[feed] = now;
+  }
   off_air_feeds_ = std::move(feeds);
 }
 

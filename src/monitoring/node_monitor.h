@@ -1,6 +1,7 @@
 // Samples the workers of a relay, publisher or subscriber, and derives their rates and health.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <map>
@@ -19,8 +20,9 @@ namespace feedrelay {
 
 struct FeedFlow {
   DataRate bitrate;
-  bool is_flowing = false;  // The feed has a signal, and packets have arrived recently.
-  bool is_off_air = false;  // It does not flow, and its venue has not begun or has ended it.
+  bool is_flowing = false;   // The feed has a signal, and packets have arrived recently.
+  bool is_off_air = false;   // It does not flow, and its venue has not begun or has ended it.
+  bool is_starting = false;  // It was requested, or went on air, so recently that its first packets may be under way.
 };
 
 // The state of all workers. Rates cover the last two seconds.
@@ -32,7 +34,9 @@ struct NodeSample {
   DataRate send_rate;                  // Of UDP payload.
   std::map<std::string, FeedFlow> feed_flows;
   std::map<std::string, std::vector<DataRate>> upstream_path_rates;  // By peer.
-  bool is_refusing = false;  // It has recently refused a subscription for lack of capacity.
+  // By upstream peer and path index: for how long that path has not been healthy, or not been connected.
+  std::map<std::string, std::array<Duration, kMaxPaths>> path_fault_durations;
+  Instant run_start_time;  // Of the process, or the end of its last stall.
 };
 
 // The reasons why a node in this state is not healthy at `now`: its own, and with those the feeds that do not flow.
@@ -63,7 +67,9 @@ class NodeMonitor {
   bool has_feed_per_worker_;
   std::list<Sampler<NodeSample>> workers_;
   mutable std::mutex off_air_mutex_;
+  bool is_relay_ = false;  // Only a relay is told which feeds are off air. A client is unhealthy until packets arrive.
   std::set<std::string> off_air_feeds_;
+  std::map<std::string, Instant> air_start_times_;  // Of the feeds that have recently left `off_air_feeds_`.
 };
 
 }  // namespace feedrelay

@@ -51,6 +51,12 @@ void write_admission(const StatusSection& section, const AdmissionStatus& admiss
                     load.bytes_per_second);
   section.add_gauge("budget_bytes_per_second", "On a gateway, the load up to which its region admits newcomers.",
                     admission.region_budget.bytes_per_second);
+  section.add_gauge("headroom_bytes_per_second", "On a gateway, the declared bitrate that its region would admit now.",
+                    admission.region_headroom.bytes_per_second);
+  size_t waiting_count = 0;
+  for (const WaitingRequests& requests : admission.waiting_requests) waiting_count += requests.requester_ids.size();
+  section.add_gauge("waiting_requests", "On a gateway, the requesters that it has queued or refused, and that wait.",
+                    static_cast<double>(waiting_count));
   section.add_gauge("queue_length", "Requests that wait for an answer.", static_cast<double>(admission.queue_length));
   section.add_counter("accepted_requests", "New subscriptions directed or admitted.", admission.accepted_requests);
   section.add_counter("failover_requests", "Existing subscriptions directed or admitted.", admission.failover_requests);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/waiting_list.h"
 #include "base/units.h"
 #include "link/link_status.h"
 #include "monitoring/node_monitor.h"
@@ -15,6 +16,9 @@ namespace feedrelay {
 
 // Ratios travel as integers.
 inline constexpr double kPartsPerMillion = 1e6;
+
+// A longer duration changes no state, and would take more bytes.
+inline constexpr Duration kMaxSummaryDuration = 17s;
 
 using SaveLags = std::map<std::string, Duration>;  // By feed.
 
@@ -40,13 +44,14 @@ struct LoadSummary {
   uint32_t feed_count = 0;
   uint32_t queue_length = 0;
   std::vector<RefusalSummary> refusals;
-  bool is_refusing = false;  // As in NodeSample.
-  bool is_overdue = false;   // The node has not answered the last request, so others may have taken over this load.
+  DataRate headroom;        // Gateways only.
+  Duration run_age{};       // Since NodeSample::run_start_time, up to kMaxSummaryDuration.
+  bool is_overdue = false;  // The node has not answered the last request, so others may have taken over this load.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(first_problem, problem_count, is_draining, busy_ppm, send_rate, admitted_rate, budget_rate,
-          subscription_count, feed_count, queue_length, refusals, is_refusing, is_overdue);
+          subscription_count, feed_count, queue_length, refusals, headroom, run_age, is_overdue);
   }
 };
 
@@ -55,20 +60,22 @@ struct PathSummary {
   Duration round_trip{};
   uint32_t loss_ppm = 0;
   DataRate rate;
+  Duration fault_duration{};  // Since it was last healthy.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(state, round_trip, loss_ppm, rate);
+    visit(state, round_trip, loss_ppm, rate, fault_duration);
   }
 };
 
 struct LinkSummary {
   std::string upstream;
   std::vector<PathSummary> paths;  // Empty while not connected.
+  Duration fault_duration{};       // Since any path was last healthy.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(upstream, paths);
+    visit(upstream, paths, fault_duration);
   }
 };
 
@@ -78,10 +85,11 @@ struct FeedSummary {
   DataRate bitrate;
   Duration margin{};
   std::optional<Duration> save_lag;  // Archives only.
+  bool is_awaited = false;           // It is off air or starting, so only `save_lag` is meaningful.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(name, is_flowing, bitrate, margin, save_lag);
+    visit(name, is_flowing, bitrate, margin, save_lag, is_awaited);
   }
 };
 
@@ -90,10 +98,12 @@ struct NodeSummary {
   std::optional<LoadSummary> load;
   std::vector<LinkSummary> links;
   std::vector<FeedSummary> feeds;
+  std::vector<WaitingRequests> requests;  // Gateways only. Each fits a datagram.
+  Duration age{};                         // Since its arrival at this node. Not on the wire.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(load, links, feeds);
+    visit(load, links, feeds, requests);
   }
 };
 

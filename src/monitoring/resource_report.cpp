@@ -1,5 +1,7 @@
 #include "monitoring/resource_report.h"
 
+#include <algorithm>
+
 namespace feedrelay {
 namespace {
 
@@ -12,6 +14,17 @@ void write_certificate_status(const Identity& identity, WallTime now, StatusRepo
   report.get_root()
       .add_section("certificate")
       .add_gauge("remaining_seconds", "Time until this process's certificate expires.", to_seconds(remaining));
+}
+
+void write_revocation_status(const RevocationList& list, WallTime now, StatusReport& report) {
+  const StatusSection section = report.get_root().add_section("revocations");
+  section.add_gauge("sources", "Nodes that have sent their whole list. A revoked node does not list itself.",
+                    static_cast<double>(list.count_sources()));
+  const std::vector<Revocation> entries = list.get_snapshot().entries;
+  if (entries.empty()) return;
+  const uint64_t version = std::ranges::max(entries, {}, &Revocation::version).version;
+  section.add_gauge("age_seconds", "Time since the newest entry was signed.",
+                    to_seconds(now.time_since_epoch()) - static_cast<double>(version) / 1000);
 }
 
 void write_disk_status(const std::filesystem::path& directory, StatusReport& report) {

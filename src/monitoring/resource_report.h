@@ -5,11 +5,14 @@
 
 #include "monitoring/status_report.h"
 #include "security/identity.h"
+#include "security/revocation_list.h"
 
 namespace feedrelay {
 
 // For clients. A near expiry is no problem, because a grant may be meant for one match.
 void write_certificate_status(const Identity& identity, WallTime now, StatusReport& report);
+// A client that reaches only revoked nodes cannot tell, so it shows how well its list is confirmed.
+void write_revocation_status(const RevocationList& list, WallTime now, StatusReport& report);
 // Of the file system that holds `directory`. Less than 2% of available space is a problem.
 void write_disk_status(const std::filesystem::path& directory, StatusReport& report);
 void write_disk_status(const std::filesystem::space_info& space, StatusReport& report);

@@ -80,8 +80,9 @@ std::string format_health(const json& view) {
     text += fmt::format("  {}: {}{}{}\n", format_cell(problem.value("cause", problem.at("severity"))), subject,
                         subject.empty() ? "" : ": ", format_cell(problem.at("detail")));
     if (!problem.contains("clients")) continue;
-    text += fmt::format("    since {}, affecting {}\n", format_cell(problem.at("start")),
-                        format_cell(problem.at("clients")));
+    const std::string start =
+        problem.contains("start") ? fmt::format("since {}, ", format_cell(problem.at("start"))) : "";
+    text += fmt::format("    {}affecting {}\n", start, format_cell(problem.at("clients")));
   }
   return text;
 }
@@ -111,13 +112,16 @@ std::string format_network_status(const json& view) {
   std::string text = fmt::format("The network as gateway {} sees it\n\n", format_cell(view.at("gateway")));
   text += format_health(view);
   text += format_table({{"REGION", "name"},
+                        {"STATE", "state"},
                         {"NODES", "nodes"},
                         {"HEALTHY", "healthy_nodes"},
                         {"SUBSCRIPTIONS", "subscriptions"},
                         {"AFFECTED", "affected_subscriptions"},
                         {"MBIT/S", "sent_bytes_per_second", format_rate},
+                        {"HEADROOM", "headroom_bytes_per_second", format_rate},
                         {"QUEUED", "queue_length"},
-                        {"REFUSALS", "refusals", format_counts}},
+                        {"REFUSED", "refused_requests"},
+                        {"REASONS", "waiting_requests", format_counts}},
                        view.at("regions"));
   text += format_paths("FROM", view.at("paths"));
   text += format_paths("INGEST", select_unhealthy(view.at("venue_links")));

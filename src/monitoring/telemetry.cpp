@@ -66,6 +66,8 @@ std::vector<SummaryPart> split_summary(const std::string& node, const NodeSummar
   };
   for (const LinkSummary& link : summary.links) reserve_bytes(get_encoded_size(link)).links.push_back(link);
   for (const FeedSummary& feed : summary.feeds) reserve_bytes(get_encoded_size(feed)).feeds.push_back(feed);
+  for (const WaitingRequests& requests : summary.requests)
+    reserve_bytes(get_encoded_size(requests)).requests.push_back(requests);
   for (SummaryPart& part : parts) part.count = static_cast<uint16_t>(parts.size());
   return parts;
 }
@@ -138,11 +140,13 @@ NodeSummaries Telemetry::get_summaries(Instant now) const {
   for (const auto& [name, parts] : parts_) {
     NodeSummary summary{parts[0].summary.load};
     if (!summary.load || now - parts[0].arrival_time > kMaxSummaryAge) continue;
+    summary.age = now - parts[0].arrival_time;
     summary.load->is_overdue |= newest_times.at(nodes_.at(name)->region) - parts[0].arrival_time > 2 * kCollectionTime;
     for (const StoredPart& part : parts) {
       if (now - part.arrival_time > kMaxSummaryAge) continue;
       summary.links.insert(summary.links.end(), part.summary.links.begin(), part.summary.links.end());
       summary.feeds.insert(summary.feeds.end(), part.summary.feeds.begin(), part.summary.feeds.end());
+      summary.requests.insert(summary.requests.end(), part.summary.requests.begin(), part.summary.requests.end());
     }
     summaries.emplace(name, std::move(summary));
   }

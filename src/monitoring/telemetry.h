@@ -19,6 +19,11 @@ namespace feedrelay {
 // The nodes whose summaries are recent, by name.
 using NodeSummaries = std::map<std::string, NodeSummary>;
 
+inline const NodeSummary* find_summary(const NodeSummaries& summaries, const std::string& node) {
+  const auto found = summaries.find(node);
+  return found == summaries.end() ? nullptr : &found->second;
+}
+
 // A summary that exceeds a datagram travels in parts, each of which is usable without the others.
 struct SummaryPart {
   std::string node;

@@ -1,5 +1,4 @@
 // A modified subscriber that presents its tickets at several edges, or after its subscriptions have ended.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/admission/edge_fixture.h"
@@ -33,7 +32,7 @@ class CopiedTicketTest : public testing::Test {
     run_for(4s);
   }
 
-  static PeerId get_edge_peer(size_t index) { return PeerId{10 + index}; }
+  PeerId get_edge_peer(size_t index) { return edge_peers.try_emplace(index, PeerId{10 + index}).first->second; }
   static PeerId get_client_peer(const Claim& claim) { return PeerId{100 + claim.subscription_id}; }
 
   void start_gateway() {
@@ -59,7 +58,8 @@ class CopiedTicketTest : public testing::Test {
           directory->receive_message(now, get_edge_peer(index), message);
       }
       for (const auto& [peer, message] : std::exchange(directory_host.messages, {}))
-        edges[static_cast<size_t>(peer) - 10].service->receive_message(now, EdgeFixture::kNodePeer, message);
+        edges[(static_cast<size_t>(peer) - 10) % kEdgeCount].service->receive_message(now, EdgeFixture::kNodePeer,
+                                                                                      message);
     }
   }
 
@@ -122,6 +122,7 @@ class CopiedTicketTest : public testing::Test {
   const Credentials gateway_credentials = issue_credentials(make_node_identity("gateway"));
   const std::shared_ptr<NetworkConfig> config = std::make_shared<NetworkConfig>();
   std::deque<Edge> edges;
+  std::map<size_t, PeerId> edge_peers;  // By index.
   DirectoryHost directory_host;
   std::unique_ptr<RelayAdmissionService> directory;
 };
@@ -173,7 +174,6 @@ TEST_F(CopiedTicketTest, EndedTicketsThatArePresentedWhileNoGatewayRunsAreRevoke
   EXPECT_EQ(count_honoured_tickets(1), 1);
 }
 
-// An open bug: no node remembers that the subscriptions have ended.
 TEST_F(CopiedTicketTest, RestartOfTheGatewayAndTheEdgeRestoresNoEndedTicket) {
   const std::vector<Claim> claims = collect_tickets(20);
   stop_gateway();
@@ -183,7 +183,30 @@ TEST_F(CopiedTicketTest, RestartOfTheGatewayAndTheEdgeRestoresNoEndedTicket) {
   run_for(4s);
   for (const Claim& claim : claims) send_claim(1, claim);
   run_for(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_honoured_tickets(1), 1), "count_honoured_tickets");
+  EXPECT_EQ(count_honoured_tickets(1), 1);
+}
+
+TEST_F(CopiedTicketTest, ARollingRestartOfAllNodesRestoresNoEndedTicket) {
+  const std::vector<Claim> claims = collect_tickets(20);
+  for (size_t round = 1; round <= 2; ++round) {
+    for (size_t index = 0; index < kEdgeCount; ++index) {
+      Edge& edge = edges[index];
+      directory->remove_peer(now, get_edge_peer(index), CloseReason::kClosedByPeer);
+      edge_peers[index] = PeerId{10 + round * kEdgeCount + index};
+      edge.host = {};
+      edge.service =
+          create_admission_control({nullptr, edge.credentials, index, now, kTestStartWallTime}, config, edge.host);
+      edge.service->add_peer(now, EdgeFixture::kNodePeer, gateway_credentials.get_identity());
+      directory->add_peer(now, get_edge_peer(index), edge.credentials.get_identity());
+      run_for(1s);
+    }
+    stop_gateway();
+    start_gateway();
+    run_for(4s);
+  }
+  for (const Claim& claim : claims) send_claim(1, claim);
+  run_for(500ms);
+  EXPECT_EQ(count_honoured_tickets(1), 1);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Which archives count as separate copies.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/archive/test_cluster.h"
 
@@ -37,19 +37,6 @@ TEST(SharedDisk, TwoVolumesWithOneCommonDiskAreOneCopy) {
   cluster.publish_for(5s);
   EXPECT_TRUE(cluster.saved.empty());
   EXPECT_TRUE(has_alarm(cluster.get_status(0).alarms, "shared_disk"));
-}
-
-// An open bug: no host can tell that virtual disks share hardware.
-TEST(SharedDisk, TwoVirtualDisksOnOneDeviceAreOneCopy) {
-  TestCluster cluster(2);
-  const auto device = std::make_shared<SimulatedDevice>(SimulatedDevice{DataRate::from_mbps(1000)});
-  for (size_t index = 0; index < 2; ++index) {
-    cluster.archives[index].file_system->conditions.device = device;
-    move_to_disk(cluster, index, index);
-  }
-  cluster.start_publisher();
-  cluster.publish_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.saved.empty()), "saved");
 }
 
 TEST(SharedDisk, AnArchiveSeededFromACopyOfItsPeerCounts) {

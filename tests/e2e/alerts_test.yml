@@ -108,3 +108,18 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 18 }]
+
+  - name: a region without measured room is nearly full, and a dead peer is no fault of its paths
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_admission_load_bytes_per_second{instance="g"}', values: 100x20 }
+      - { series: 'feedrelay_admission_budget_bytes_per_second{instance="g"}', values: 200x20 }
+      - { series: 'feedrelay_admission_headroom_bytes_per_second{instance="g"}', values: 0x20 }
+      - { series: 'feedrelay_upstream_healthy{instance="g", upstream="h"}', values: 0x20 }
+      - { series: 'feedrelay_upstream_path_state{instance="g", upstream="h", path="0", state="down"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="FeedrelayLinkDown"}', value: 1 }
+          - { labels: '{alertname="FeedrelayRegionNearlyFull"}', value: 1 }

@@ -68,6 +68,10 @@ def create_region(name, nodes):
         "sent_bytes_per_second": rate,
         "admitted_bytes_per_second": rate,
         "budget_bytes_per_second": 250_000 * MBPS,
+        "headroom_bytes_per_second": 250_000 * MBPS - rate,
+        "state": "reachable",
+        "refused_requests": 0,
+        "waiting_requests": {},
         "refusals": {},
     }
 
@@ -84,6 +88,7 @@ def create_large_view():
         "state": "on_air",
         "affected_clients": 0,
         "problems": [],
+        "requests": [],
         **create_counts(10_880),
         "delay_seconds": 2.5,
         "regions": [create_region(name, nodes) for name in REGIONS],

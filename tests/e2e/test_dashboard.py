@@ -4,9 +4,11 @@ import re
 import signal
 
 import pytest
-from dashboard_page import open_dashboard, read_texts
+from dashboard_page import open_dashboard, read_rows, read_texts
 from large_network_view import create_large_view
+from live_feed import Subscription
 from local_network import wait_until
+from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
 
@@ -20,6 +22,18 @@ def show_view(browser, network, view):
     open_dashboard(browser, network)
     replace_view(browser, view)
     wait_until(lambda: len(read_texts(browser, ".cell")) == len(view["nodes"]), "the view is shown")
+
+
+def set_screen_width(browser, width):
+    metrics = {"width": width, "height": max(640, width * 9 // 16), "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+
+def create_view_with_nine_outages():
+    view = create_large_view()
+    add_outage(view, [f"holder-{index}" for index in range(82)], "europe")
+    view["problems"] *= 9
+    return view
 
 
 def add_outage(view, clients, subject):
@@ -53,7 +67,7 @@ def test_stays_readable_with_1000_nodes_and_64_feeds(browser, network):
     view = create_large_view()
     view["nodes"][777].update(state="unhealthy", problem="no upstream link is healthy", problem_count=1)
     view["problems"] = [{"severity": "failure", "subject": "edge-777", "detail": "no upstream link is healthy"}]
-    view["regions"][0]["refusals"] = {"region_full": 1200}
+    view["regions"][0].update(waiting_requests={"region_full": 1200}, refusals={"region_full": 9000})
     show_view(browser, network, view)
     assert read_texts(browser, "#problems li") == ["edge-777: no upstream link is healthy"]
     assert read_texts(browser, "#nodes td:first-child")[0] == "edge-777"
@@ -112,16 +126,75 @@ def test_a_lookup_corrects_the_case_of_a_known_name(browser, network):
 
 @pytest.mark.parametrize("width", [360, 1280, 3840])
 def test_fits_the_screen_and_shows_the_state_first(browser, network, width):
-    metrics = {"width": width, "height": max(640, width * 9 // 16), "deviceScaleFactor": 1, "mobile": False}
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    set_screen_width(browser, width)
     view = create_large_view()
     add_outage(view, [f"holder-{index}" for index in range(82)] + ["x" * 64], "europe")
     show_view(browser, network, view)
     assert read_texts(browser, "main > :first-child h2") == ["83 rights-holders affected"]
     overflowing = "return [...document.querySelectorAll('html, .panel')].filter(e => e.scrollWidth > e.clientWidth)"
     assert browser.execute_script(overflowing) == []
-    if width == 3840:
-        assert browser.execute_script("return document.querySelector('.feed').offsetTop") * 2 < metrics["height"]
+    if width == 360:
+        tables = "return [...document.querySelectorAll('.scrolling')].filter(e => e.scrollWidth > e.clientWidth)"
+        assert browser.execute_script(tables) == []
+
+
+def test_a_4k_wall_shows_every_feed_and_region_beside_nine_problems(browser, network):
+    set_screen_width(browser, 3840)
+    show_view(browser, network, create_view_with_nine_outages())
+    hidden = """return [...document.querySelectorAll('.feed, #regions .panel, #problems li')]
+        .filter(e => e.getBoundingClientRect().bottom > innerHeight).length"""
+    assert browser.execute_script(hidden) == 0
+
+
+def test_the_feed_filter_is_a_few_key_presses_from_the_top(browser, network):
+    show_view(browser, network, create_view_with_nine_outages())
+    ActionChains(browser).send_keys(Keys.TAB, Keys.ARROW_RIGHT, Keys.ARROW_RIGHT).perform()
+    assert browser.switch_to.active_element.text == "holder-2"
+    for _ in range(30):
+        if browser.switch_to.active_element.get_attribute("id") != "feed-filter":
+            ActionChains(browser).send_keys(Keys.TAB).perform()
+    assert browser.switch_to.active_element.get_attribute("id") == "feed-filter"
+    ActionChains(browser).send_keys(Keys.TAB, "/", "venue-15").perform()
+    assert len(read_texts(browser, ".feed")) == 4
+
+
+def test_the_node_table_has_pages(browser, network):
+    show_view(browser, network, create_large_view())
+    first_names = read_texts(browser, "#nodes td:first-child")
+    browser.find_element(By.CSS_SELECTOR, "#node-pager [data-step='1']").click()
+    assert "21–40 of 1,000" in read_texts(browser, "#node-pager")[0]
+    assert len({*first_names, *read_texts(browser, "#nodes td:first-child")}) == 40
+
+
+def test_the_map_tells_similar_region_names_apart(browser, network):
+    view = {**create_large_view(), "paths": []}
+    for region, name in zip(view["regions"], ["north-america-east", "north-america-west", "x" * 60 + "-end"]):
+        region["name"] = name
+    network.start_nodes("gateway-east")
+    open_dashboard(browser, network)
+    replace_view(browser, view)
+    script = """return [...document.querySelectorAll('#map g')]
+        .map(g => [...g.querySelectorAll('text:not(.muted)')].map(e => e.textContent).join(''))"""
+    wait_until(lambda: len(browser.execute_script(script)) == 3, "the map is shown")
+    east, west, long_name = browser.execute_script(script)
+    assert (east, west) == ("north-america-east", "north-america-west") and long_name.endswith("-end")
+
+
+def test_a_refused_holder_is_found_by_a_part_of_its_name_in_another_case(browser, network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    profile_path = network.grant_profile("Sports-TV", "--region", "west", "--feeds", "*", "--max-subscriptions", 1)
+    Subscription(network, "first", profile_path=profile_path).start_subscriber().wait_for_packets(1)
+    Subscription(network, "second", profile_path=profile_path).start_subscriber()
+    browser.get(f"http://{network.get_nodes()['gateway-east']['admin_address']}/#client=sports")
+    expected = [["west", "refused", "subscription_limit", "1"]]
+    wait_until(lambda: read_rows(browser, "#requests") == expected, "the refusal is shown")
+    assert "client=Sports-TV&" in browser.current_url
+    browser.get(browser.current_url.replace("Sports-TV", "o"))
+    wait_until(lambda: read_texts(browser, "#matches a") == ["holder", "Sports-TV"], "both names are offered")
+    network.stop_process("second")
+    browser.find_element(By.LINK_TEXT, "Sports-TV").click()
+    wait_until(lambda: not read_rows(browser, "#requests") and read_rows(browser, "#delivery"), "the request has ended")
 
 
 def test_shows_markup_as_text(browser, network):

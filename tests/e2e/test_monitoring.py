@@ -79,7 +79,8 @@ def test_status_shows_the_whole_network_from_any_gateway(network, live_feed):
     view = json.loads(run_feedrelay("status", "--config", network.config_path, "--json", expected_status=1).stdout)
     assert view["gateway"] == "gateway-west"
     assert all((node["state"] == "unreachable") == (node["region"] == "east") for node in view["nodes"])
-    assert {path["state"] for path in view["paths"] if path["to"] == "west"} == {"down"}
+    assert {path["state"] for path in view["paths"] if path["to"] == "west"} == {"unknown"}
+    assert {region["name"]: region["state"] for region in view["regions"]} == {"east": "unknown", "west": "reachable"}
 
 
 def test_the_status_of_the_network_fails_if_another_role_has_the_gateways_address(network):

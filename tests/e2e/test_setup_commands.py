@@ -149,3 +149,10 @@ def test_log_messages_stay_on_one_line(tmp_path):
     assert run_feedrelay("check", "--config", path, expected_status=2).stderr.count('a\\x0a"\\x1b[2J') == 1
     record = json.loads(run_feedrelay("check", "--config", path, "--log-format", "json", expected_status=2).stderr)
     assert record["level"] == "error" and str(path) in record["message"]
+
+
+def test_check_warns_that_archives_in_one_region_may_share_hardware(network):
+    assert run_feedrelay("check", "--config", network.config_path).stderr == ""
+    network.edit_config('role = "archive"\nregion = "west"', 'role = "archive"\nregion = "east"')
+    warning = run_feedrelay("check", "--config", network.config_path).stderr
+    assert "archive-east, archive-west are in region east" in warning and "share no hardware" in warning

@@ -69,3 +69,14 @@ def test_the_stored_recording_spool_keys_and_profiles_work(stored_network):
             return 7 in subscription.read_numbers()
 
         wait_until(send_packet_and_check_output, "a live packet is released")
+
+
+def test_grants_and_check_flag_a_grant_without_a_region_or_venue(network):
+    network.grant_profile("new", "--region", "west", "--feeds", "*")
+    result = run_feedrelay("grants", "--config", network.config_path)
+    assert "region=*" not in result.stdout and result.stderr == ""
+    directory = SAMPLES_DIRECTORY / "network-v1"
+    result = run_feedrelay("grants", "--config", directory / "network.toml")
+    assert "region=* venue=*" in next(line for line in result.stdout.splitlines() if line.startswith("holder "))
+    assert "of holder is valid in every region and venue" in result.stderr and "of revoked" not in result.stderr
+    assert "every region and venue" in run_feedrelay("check", "--profile", directory / "holder.toml").stderr

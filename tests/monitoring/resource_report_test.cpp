@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/test_endpoint.h"
+
 namespace feedrelay {
 namespace {
 
@@ -14,6 +16,14 @@ TEST(ResourceReport, TellsTheTimeUntilACertificateExpires) {
   StatusReport report;
   write_certificate_status({.expiry = now + 1h}, now, report);
   EXPECT_THAT(report.format_metrics(), HasSubstr("\nfeedrelay_certificate_remaining_seconds 3600"));
+}
+
+TEST(ResourceReport, TellsHowManyNodesHaveConfirmedTheRevocations) {
+  const Credentials credentials = issue_credentials(make_client_identity("client"));
+  credentials.get_revocations().add_source("ingest");
+  StatusReport report;
+  write_revocation_status(credentials.get_revocations(), {}, report);
+  EXPECT_THAT(report.format_metrics(), HasSubstr("\nfeedrelay_revocations_sources 1"));
 }
 
 TEST(ResourceReport, ANearlyFullOrMissingDiskIsAProblem) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/random.h"
 #include "connection/connection.h"
@@ -36,7 +37,8 @@ std::shared_ptr<const NetworkConfig> create_config() {
 
 NodeSummary create_summary(const NetworkConfig& config, const NodeConfig& node) {
   const DataRate rate = DataRate::from_mbps(100);
-  NodeSummary summary{LoadSummary{.busy_ppm = 300'000, .send_rate = rate, .admitted_rate = rate}};
+  NodeSummary summary{
+      LoadSummary{.busy_ppm = 300'000, .send_rate = rate, .admitted_rate = rate, .run_age = kMaxSummaryDuration}};
   if (node.role == Role::kEdge) {
     summary.load->subscription_count = 4;
     return summary;
@@ -164,7 +166,7 @@ TEST_F(TelemetryTest, ARegionWhoseDirectPathsAreCutIsSeenThroughAnotherUntilItDi
 
 TEST_F(TelemetryTest, LoadThatHasMovedFromADeadNodeCountsOnce) {
   for (const std::string region : {"a", "b"}) {
-    summaries_["gateway:" + region + ":1"].load.value().queue_length = 5;
+    summaries_["gateway:" + region + ":1"].requests = {{region, Denial::kRegionFull, RequestOutcome::kQueued, {1, 2}}};
     delivery_.counts_by_region[region].declared_rate = DataRate::from_mbps(329 * 100);
   }
   run_seconds(2);
@@ -172,7 +174,7 @@ TEST_F(TelemetryTest, LoadThatHasMovedFromADeadNodeCountsOnce) {
   for (const std::string region : {"a", "b"}) {
     dead_nodes_.insert({"edge:" + region + ":0", "gateway:" + region + ":1"});
     summaries_["edge:" + region + ":1"].load.value().admitted_rate += DataRate::from_mbps(100);
-    summaries_["gateway:" + region + ":0"].load.value().queue_length = 5;
+    summaries_["gateway:" + region + ":0"].requests = {{region, Denial::kRegionFull, RequestOutcome::kQueued, {1, 2}}};
   }
   for (int second = 0; second < 5; ++second) {
     run_seconds(1);
@@ -211,7 +213,7 @@ TEST_F(TelemetryTest, APathIsDownOnlyIfItIsDownOnEveryLink) {
   for (const char* gateway : {"gateway:b:0", "gateway:b:1"}) {
     for (LinkSummary& link : summaries_[gateway].links) {
       if (link.upstream == "gateway:a:0") link.paths.clear();
-      if (link.upstream == "gateway:a:1") link.paths[1].state = PathState::kDown;
+      if (link.upstream == "gateway:a:1") link.paths[1] = {.fault_duration = 5s};
     }
   }
   run_seconds(1);
@@ -230,11 +232,73 @@ TEST(NodeSummaryTest, DoesNotReportAFeedThatIsOffAirAsStalled) {
   EXPECT_EQ(summary.feeds[0].name, "stalled");
 }
 
-TEST_F(TelemetryTest, ARegionThatHasJustRefusedSubscriptionsIsAtRisk) {
-  summaries_["gateway:c:0"].load.value().is_refusing = true;
+TEST_F(TelemetryTest, EachRequesterWithoutServiceCountsOnceByItsReason) {
+  std::vector<uint32_t> ids(3000);
+  std::iota(ids.begin(), ids.end(), 1U << 31);
+  NodeSample sample{.busy_fractions = {0}};
+  sample.status.admission.emplace().waiting_requests = {{"one", Denial::kCpuSaturated, RequestOutcome::kQueued, ids}};
+  summaries_["gateway:c:0"].requests = summarize_node({.role = Role::kGateway}, sample, {}, {}).requests;
+  summaries_["gateway:c:1"].requests = {{"one", Denial::kRegionFull, RequestOutcome::kRefused, {ids[0], 1}},
+                                        {"two", Denial::kRegionFull, RequestOutcome::kRefused, {1}},
+                                        {"three", Denial::kForbidden, RequestOutcome::kRejected}};
+  summaries_["gateway:c:1"].load.value().is_overdue = true;
   run_seconds(1);
-  EXPECT_EQ(get_view()["state"], "at_risk");
-  EXPECT_THAT(format_network_status(get_view()), HasSubstr("c: full"));
+  const nlohmann::json view = get_view();
+  EXPECT_EQ(view["state"], "at_risk");
+  EXPECT_EQ(view["regions"][2]["queue_length"], 3000);
+  EXPECT_EQ(view["regions"][2]["waiting_requests"], R"({"cpu_saturated": 3000, "region_full": 2})"_json);
+  EXPECT_EQ(view["requests"].size(), 4);
+  EXPECT_THAT(format_network_status(view), HasSubstr("c: requests without service: 3000 queued as cpu_saturated, "
+                                                     "2 refused as region_full\n    affecting one two\n"));
+}
+
+TEST_F(TelemetryTest, AHolderAtItsOwnLimitPutsNoRegionAtRisk) {
+  summaries_["gateway:c:0"].requests = {{"one", Denial::kSubscriptionLimit, RequestOutcome::kRefused, {1}}};
+  run_seconds(1);
+  EXPECT_EQ(get_view()["regions"][2]["refused_requests"], 1);
+  EXPECT_EQ(get_view()["state"], "on_air");
+}
+
+TEST_F(TelemetryTest, TheDeathOfARegionsLastGatewayIsNoFaultOfItsPaths) {
+  run_seconds(2);
+  dead_nodes_ = {"gateway:b:0", "gateway:b:1"};
+  for (Duration elapsed = 0s; elapsed < 8s; elapsed += 1s) {
+    for (auto& [name, summary] : summaries_) {
+      for (LinkSummary& link : summary.links) {
+        if (dead_nodes_.contains(link.upstream)) link = {link.upstream, {}, elapsed};
+      }
+    }
+    run_seconds(1);
+    const nlohmann::json view = get_view();
+    for (const nlohmann::json& path : view["paths"]) EXPECT_NE(path["state"], "down") << elapsed / 1s;
+  }
+  EXPECT_EQ(get_view()["regions"][1]["state"], "unknown");
+}
+
+TEST_F(TelemetryTest, APathIsImpairedOnlyOnceBothEndsHaveRecoveredFromAStall) {
+  for (const char* gateway : {"gateway:b:0", "gateway:b:1"}) {
+    summaries_[gateway].load.value().run_age = 5s;
+    for (LinkSummary& link : summaries_[gateway].links)
+      link.paths[0] = {.state = PathState::kSmallMtu, .fault_duration = 11s};
+  }
+  run_seconds(1);
+  EXPECT_EQ(get_view()["paths"][0]["state"], "unknown");
+  EXPECT_TRUE(is_network_healthy(get_view()));
+  for (const char* gateway : {"gateway:b:0", "gateway:b:1"}) summaries_[gateway].load.value().run_age = 9s;
+  run_seconds(1);
+  EXPECT_EQ(get_view()["paths"][0]["state"], "small_mtu");
+}
+
+TEST_F(TelemetryTest, AFeedThatIsStartingAtANodeIsNotStalledThere) {
+  NodeSample sample{.busy_fractions = {0}};
+  sample.status.feeds = {{.name = "feed-0"}};
+  sample.feed_flows = {{"feed-0", {.is_starting = true}}};
+  EXPECT_THAT(find_problems(sample.time, sample), testing::IsEmpty());
+  summaries_["archive:b:0"].feeds[0] =
+      summarize_node({.role = Role::kArchive}, sample, {}, {{"feed-0", 1s}}).feeds.at(0);
+  run_seconds(1);
+  EXPECT_EQ(get_view()["feeds"][0]["save_lag_seconds"], 1);
+  EXPECT_TRUE(is_network_healthy(get_view()));
 }
 
 TEST_F(TelemetryTest, AFeedShowsItsWorstMarginAndWhereItStalls) {

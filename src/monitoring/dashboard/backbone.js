@@ -2,6 +2,8 @@
 import { createElement, render } from "./dom.js";
 import * as widgets from "./widgets.js";
 
+const MAX_LINE_LENGTH = 11;
+
 // Joins the two directions of each path. Its state is that of the worse one.
 export function pairPaths(view) {
   return view.paths
@@ -33,15 +35,29 @@ function createPathLine(path, siblingCount, positions) {
   return createElement("line", { class: widgets.getTone(path.state), ...ends });
 }
 
+// Breaks after separators. A name that is too long keeps its end, in which related names differ.
+function wrapName(name) {
+  const lines = [];
+  for (const word of name.match(new RegExp(`[^-_.]{1,${MAX_LINE_LENGTH - 1}}[-_.]?|.`, "g"))) {
+    if (lines.length && lines.at(-1).length + word.length <= MAX_LINE_LENGTH) lines[lines.length - 1] += word;
+    else lines.push(word);
+  }
+  return lines.length > 3 ? [`${lines[0]}…`, ...lines.slice(-2)] : lines;
+}
+
 function createRegionCircle(region, { x, y }, radius) {
   const partialTone = region.healthy_nodes > 0 ? "warning" : "bad";
   const tone = region.healthy_nodes === region.nodes ? "good" : partialTone;
+  const lines = wrapName(region.name);
+  const getLineY = (index) => y + 5 + (index - lines.length / 2) * 14;
+  const count = region.state === "unknown" ? "unknown" : `${region.healthy_nodes} / ${region.nodes}`;
   return createElement(
     "g",
     {},
+    createElement("title", {}, region.name),
     createElement("circle", { class: tone, cx: x, cy: y, r: radius }),
-    createElement("text", { x, y: y - 1 }, region.name.length > 12 ? `${region.name.slice(0, 11)}…` : region.name),
-    createElement("text", { x, y: y + 14, class: "muted" }, `${region.healthy_nodes} / ${region.nodes}`),
+    lines.map((line, index) => createElement("text", { x, y: getLineY(index) }, line)),
+    createElement("text", { x, y: getLineY(lines.length), class: "muted" }, count),
   );
 }
 

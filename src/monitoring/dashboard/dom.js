@@ -1,6 +1,7 @@
 // Builds and updates elements. Text is always a text node, never markup.
+import { updateTabStops } from "./keyboard.js";
 
-const SVG_TAGS = new Set(["svg", "g", "path", "rect", "line", "circle", "text"]);
+const SVG_TAGS = new Set(["svg", "g", "path", "rect", "line", "circle", "text", "title"]);
 
 export function createElement(tag, attributes = {}, ...children) {
   const namespace = SVG_TAGS.has(tag) ? "http://www.w3.org/2000/svg" : "http://www.w3.org/1999/xhtml";
@@ -39,7 +40,7 @@ function updateNode(existing, replacement) {
   }
   for (const name of existing.getAttributeNames()) {
     // The reader, not the data, opens a <details>.
-    if (!replacement.hasAttribute(name) && name !== "open") existing.removeAttribute(name);
+    if (!replacement.hasAttribute(name) && name !== "open" && name !== "tabindex") existing.removeAttribute(name);
   }
   for (const { name, value } of replacement.attributes) setAttribute(existing, name, value);
   updateChildren(existing, [...replacement.childNodes]);
@@ -49,7 +50,9 @@ export function render(id, ...children) {
   const parent = document.getElementById(id);
   const focused = document.activeElement;
   updateChildren(parent, [...createElement("div", {}, ...children).childNodes]);
-  if (!focused || focused.isConnected) return;
-  const successor = [...parent.querySelectorAll("a")].find((link) => getLinkTarget(link) === getLinkTarget(focused));
-  successor?.focus({ preventScroll: true });
+  if (focused && !focused.isConnected) {
+    const successor = [...parent.querySelectorAll("a")].find((link) => getLinkTarget(link) === getLinkTarget(focused));
+    successor?.focus({ preventScroll: true });
+  }
+  updateTabStops(parent);
 }

@@ -4,6 +4,8 @@ import { createLookupLink } from "./lookup.js";
 import * as widgets from "./widgets.js";
 
 const MAX_PROBLEM_ROW_COUNT = 30;
+// The problems share the second number of links.
+const MIN_CLIENT_LINK_COUNT = 8;
 const MAX_CLIENT_LINK_COUNT = 40;
 
 // A stale page shows `title` alone, and dims everything else.
@@ -17,7 +19,7 @@ export function renderState(title, tone, detail = "", isStale = true) {
   if (isStale) render("problems");
 }
 
-function createClientLinks(clients) {
+function createClientLinks(clients, linkCount) {
   const sorted = [...clients].sort(widgets.compareNames);
   const createLinks = (names) =>
     createElement(
@@ -25,18 +27,21 @@ function createClientLinks(clients) {
       { class: "clients" },
       names.map((client) => createLookupLink({ client }, client)),
     );
-  const rest = sorted.slice(MAX_CLIENT_LINK_COUNT);
+  const rest = sorted.slice(linkCount);
   const summary = createElement("summary", {}, `${widgets.formatCount(rest.length)} more`);
   return [
-    createLinks(sorted.slice(0, MAX_CLIENT_LINK_COUNT)),
+    createLinks(sorted.slice(0, linkCount)),
     rest.length ? createElement("details", {}, summary, createLinks(rest)) : "",
   ];
 }
 
-function createProblem(problem) {
+function createProblem(problem, linkCount) {
   const { severity, subject, detail } = problem;
-  if (severity !== "outage")
-    return createElement("li", { class: "warning" }, createElement("b", {}, subject), `: ${detail}`);
+  if (severity !== "outage") {
+    const attributes = { class: severity === "notice" ? "notice" : "warning" };
+    const links = problem.clients ? createClientLinks(problem.clients, linkCount) : "";
+    return createElement("li", attributes, createElement("b", {}, subject), `: ${detail}`, links);
+  }
   const extent = `${widgets.formatQuantity(problem.subscriptions, "subscription")} since ${widgets.formatTime(problem.start)}`;
   return createElement(
     "li",
@@ -46,7 +51,7 @@ function createProblem(problem) {
     subject ? [createElement("b", {}, subject), ": "] : "",
     `${detail} `,
     createElement("span", { class: "note" }, extent),
-    createClientLinks(problem.clients),
+    createClientLinks(problem.clients, linkCount),
   );
 }
 
@@ -55,20 +60,28 @@ function describeState(view) {
     return [`${widgets.formatQuantity(view.affected_clients, "rights-holder")} affected`, "bad"];
   if (view.state === "unknown") return ["Delivery unknown", "warning"];
   if (view.state === "at_risk") return ["At risk", "warning"];
-  return view.feeds.every((feed) => feed.state === "off_air") ? ["Off air", "neutral"] : ["Everything on air", "good"];
+  if (view.feeds.every((feed) => feed.state === "off_air")) return ["Off air", "neutral"];
+  const awaitedFeeds = view.feeds.filter((feed) => feed.state === "off_air" && feed.waiting_subscriptions > 0);
+  if (awaitedFeeds.length === 0) return ["Everything on air", "good"];
+  const subject = awaitedFeeds.length === 1 ? `${awaitedFeeds[0].name} is` : `${awaitedFeeds.length} feeds are`;
+  return [`${subject} off air`, "notice"];
 }
 
 export function renderHealth(view) {
   const { subscriptions, on_air_subscriptions: onAirCount, affected_subscriptions: affectedCount } = view;
-  const waitingCount = subscriptions - onAirCount - affectedCount;
+  const unknownCount = view.unknown_subscriptions ?? 0;
+  const waitingCount = subscriptions - onAirCount - affectedCount - unknownCount;
   const summary = [
     `${widgets.formatQuantity(subscriptions, "subscription")}: ${widgets.formatCount(onAirCount)} on air`,
     `${widgets.formatCount(affectedCount)} without packets`,
+    ...(unknownCount ? [`${widgets.formatCount(unknownCount)} unknown`] : []),
     ...(waitingCount ? [`${widgets.formatCount(waitingCount)} starting or off air`] : []),
   ];
   const isStale = view.state === "unknown";
   renderState(...describeState(view), isStale ? "The figures below may be out of date." : summary.join(", "), isStale);
-  const rows = view.problems.slice(0, MAX_PROBLEM_ROW_COUNT).map(createProblem);
+  const listCount = view.problems.filter((problem) => problem.clients).length;
+  const linkCount = Math.max(MIN_CLIENT_LINK_COUNT, Math.floor(MAX_CLIENT_LINK_COUNT / listCount));
+  const rows = view.problems.slice(0, MAX_PROBLEM_ROW_COUNT).map((problem) => createProblem(problem, linkCount));
   if (view.problems.length > rows.length)
     rows.push(createElement("li", { class: "neutral" }, `${view.problems.length - rows.length} more`));
   render("problems", rows);

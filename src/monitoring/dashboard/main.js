@@ -4,7 +4,7 @@ import { render } from "./dom.js";
 import { renderHealth, renderState } from "./health.js";
 import { History } from "./history.js";
 import { updateLookup } from "./lookup.js";
-import { renderNodes, renderRegions } from "./nodes.js";
+import { createNodePager, renderNodes, renderRegions } from "./nodes.js";
 import { renderFeeds, renderTotals } from "./overview.js";
 import { fetchDocument } from "./widgets.js";
 
@@ -13,6 +13,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const history = new History();
 const feedFilter = document.getElementById("feed-filter");
 const nodeFilter = document.getElementById("node-filter");
+const nodePager = createNodePager(renderFilteredSections);
 let view = null;
 let viewTime = 0;
 
@@ -26,7 +27,7 @@ function createMatcher(input) {
 function renderFilteredSections() {
   if (!view) return;
   renderFeeds(view, history, createMatcher(feedFilter));
-  renderNodes(view, createMatcher(nodeFilter));
+  renderNodes(view, createMatcher(nodeFilter), nodePager);
 }
 
 function renderView() {
@@ -59,7 +60,10 @@ async function refreshView() {
 }
 
 feedFilter.addEventListener("input", renderFilteredSections);
-nodeFilter.addEventListener("input", renderFilteredSections);
+nodeFilter.addEventListener("input", () => {
+  nodePager.offset = 0;
+  renderFilteredSections();
+});
 document.getElementById("regions").addEventListener("click", ({ target }) => {
   if (!target.dataset.node) return;
   nodeFilter.value = `"${target.dataset.node}"`;

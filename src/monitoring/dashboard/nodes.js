@@ -1,8 +1,9 @@
 // One panel per region, with a cell for each node, and the table of nodes.
 import { createElement, render } from "./dom.js";
+import { Pager } from "./pager.js";
 import * as widgets from "./widgets.js";
 
-const MAX_NODE_ROW_COUNT = 20;
+const NODE_PAGE_SIZE = 20;
 const MAX_LARGE_CELL_COUNT = 60;
 
 // The use of the scarcer resource: the busiest worker or the uplink.
@@ -30,36 +31,40 @@ function createCells(title, nodes) {
   ];
 }
 
-function createRefusalBadges(item) {
-  const badges = Object.entries(item.refusals ?? {}).map(([reason, count]) =>
-    widgets.createBadge(`${reason} × ${widgets.formatCount(count)}`, "warning"),
+function createReasonBadges(countsByReason = {}, tone) {
+  const badges = Object.entries(countsByReason).map(([reason, count]) =>
+    widgets.createBadge(`${reason} × ${widgets.formatCount(count)}`, tone),
   );
   return createElement("div", { class: "badges muted" }, badges.length ? badges : "–");
 }
 
 function createRegionPanel(region, nodes) {
-  const { admitted_bytes_per_second: admitted, budget_bytes_per_second: budget, queue_length: queueLength } = region;
+  const { admitted_bytes_per_second: admitted, headroom_bytes_per_second: headroom } = region;
+  const isKnown = region.state !== "unknown";
+  const note = isKnown ? "Brighter nodes are busier" : "Unknown: none of its gateways is in contact";
+  const createFigure = (label, value, ...rest) => widgets.createFigure(label, isKnown ? value : "unknown", ...rest);
+  const waitingCount = region.queue_length + region.refused_requests;
   const figures = [
-    widgets.createFigure(
+    createFigure(
       "On air",
       widgets.formatCount(region.on_air_subscriptions),
       `of ${widgets.formatCount(region.subscriptions)}`,
       region.affected_subscriptions > 0 ? "bad" : "",
     ),
-    widgets.createFigure("Admitted", widgets.formatRate(admitted)),
-    widgets.createFigure("Headroom", widgets.formatRate(budget == null ? null : Math.max(0, budget - admitted))),
-    widgets.createFigure("Queued", widgets.formatCount(queueLength), "", queueLength > 0 ? "warning" : ""),
+    createFigure("Admitted", widgets.formatRate(admitted)),
+    createFigure("Headroom", widgets.formatRate(headroom), "", headroom === 0 ? "warning" : ""),
+    createFigure("Waiting", widgets.formatCount(waitingCount), "", waitingCount > 0 ? "warning" : ""),
   ];
   return createElement(
     "section",
     { class: "panel" },
-    createElement("h2", {}, region.name, createElement("span", { class: "note" }, "Brighter nodes are busier")),
+    createElement("h2", {}, region.name, createElement("span", { class: "note" }, note)),
     createElement(
       "div",
       { class: "figures" },
       figures.map((figure) => createElement("div", {}, figure)),
     ),
-    budget ? widgets.createMeter(admitted / budget) : "",
+    headroom == null ? "" : widgets.createMeter(headroom > 0 ? admitted / (admitted + headroom) : 1),
     createCells(
       "Edges",
       nodes.filter((node) => node.role === "edge"),
@@ -68,8 +73,8 @@ function createRegionPanel(region, nodes) {
       "Gateways, ingests and archives",
       nodes.filter((node) => node.role !== "edge"),
     ),
-    createElement("h3", {}, "Refusals"),
-    createRefusalBadges(region),
+    createElement("h3", {}, "Requests without service"),
+    createReasonBadges(region.waiting_requests, "warning"),
   );
 }
 
@@ -93,7 +98,7 @@ function createNodeRow(node) {
     widgets.formatCount(node.subscriptions),
     widgets.formatCount(node.feeds),
     widgets.formatCount(node.queue_length),
-    createRefusalBadges(node),
+    createReasonBadges(node.refusals, "neutral"),
     node.problem_count > 1 ? `${node.problem}, and ${node.problem_count - 1} more` : (node.problem ?? ""),
   ]);
 }
@@ -109,9 +114,12 @@ function compareNodes(left, right) {
   );
 }
 
-export function renderNodes(view, matchesFilter) {
+export const createNodePager = (onChange) => new Pager("node-pager", NODE_PAGE_SIZE, onChange);
+
+export function renderNodes(view, matchesFilter, pager) {
   const matches = view.nodes.filter((node) => matchesFilter(node.name, node.role, node.region, node.state));
-  const rows = matches.sort(compareNodes).slice(0, MAX_NODE_ROW_COUNT).map(createNodeRow);
+  pager.limitOffset(matches.length);
+  const page = matches.sort(compareNodes).slice(pager.offset, pager.offset + NODE_PAGE_SIZE);
   const titles = [
     "Node",
     "Role",
@@ -122,9 +130,10 @@ export function renderNodes(view, matchesFilter) {
     "Subscriptions",
     "Feeds",
     "Queued",
-    "Refusals",
+    "Refusals since start",
     "Problem",
   ];
-  render("nodes", widgets.createTable(titles, rows));
-  render("node-count", `${rows.length} of ${widgets.formatCount(matches.length)}, failed and busiest first`);
+  render("nodes", widgets.createTable(titles, page.map(createNodeRow)));
+  render("node-pager", pager.createButtons(matches.length));
+  render("node-count", `${widgets.formatCount(matches.length)}, failed and busiest first`);
 }

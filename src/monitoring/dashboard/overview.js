@@ -9,9 +9,12 @@ const MAX_SAVE_LAG_SECONDS = 5;
 const hasLowMargin = (feed, view) => feed.margin_seconds != null && feed.margin_seconds < view.delay_seconds / 4;
 const hasHighSaveLag = (feed) => feed.save_lag_seconds > MAX_SAVE_LAG_SECONDS;
 const describeFeedState = (feed) => (feed.state === "idle" ? "live, idle" : widgets.formatState(feed.state));
+const describeLastPublisher = ({ publisher_heard_at: time }) =>
+  time ? `no publisher since ${widgets.formatTime(time)}` : "no publisher heard";
 
 function getFeedTone(feed, view) {
   if (feed.affected_subscriptions > 0) return "bad";
+  if (feed.state === "off_air" && feed.waiting_subscriptions > 0) return "notice";
   const isAtRisk = hasLowMargin(feed, view) || hasHighSaveLag(feed);
   return isAtRisk && feed.state === "flowing" ? "warning" : widgets.getTone(feed.state);
 }
@@ -32,7 +35,7 @@ export function renderTotals(view, history) {
   const feedTone = liveCount + offAirCount < view.feeds.length ? "warning" : "";
   const rate = widgets.sumField(view.regions, "sent_bytes_per_second");
   const queueLength = widgets.sumField(view.regions, "queue_length");
-  const refusalCount = view.regions.reduce((sum, region) => sum + widgets.countRefusals(region), 0);
+  const refusalCount = widgets.sumField(view.regions, "refused_requests");
   render(
     "totals",
     createCountTile("Feeds live", liveCount, `of ${view.feeds.length}, ${offAirCount} off air`, feedTone),
@@ -51,10 +54,10 @@ export function renderTotals(view, history) {
       marginTone,
     ),
     createCountTile(
-      "Queued",
-      queueLength,
-      `${widgets.formatCount(refusalCount)} refused`,
-      queueLength > 0 ? "warning" : "",
+      "Requests without service",
+      queueLength + refusalCount,
+      `${widgets.formatCount(queueLength)} queued`,
+      queueLength + refusalCount > 0 ? "warning" : "",
     ),
     createCountTile(
       "Healthy nodes",
@@ -94,12 +97,14 @@ function createFeedCard(feed, view, runs) {
       createElement("span", { class: feed.affected_subscriptions ? "note toned" : "note" }, audience),
       widgets.createChart(runs, feed.declared_bytes_per_second * 1.3),
     ),
-    createElement(
-      "div",
-      { class: "row" },
-      createNote("margin", feed.margin_seconds, hasLowMargin(feed, view)),
-      createNote("save", feed.save_lag_seconds, hasHighSaveLag(feed)),
-    ),
+    feed.state === "off_air"
+      ? createElement("div", { class: "note" }, describeLastPublisher(feed))
+      : createElement(
+          "div",
+          { class: "row" },
+          createNote("margin", feed.margin_seconds, hasLowMargin(feed, view)),
+          createNote("save", feed.save_lag_seconds, hasHighSaveLag(feed)),
+        ),
   );
 }
 

@@ -27,7 +27,6 @@ export const getTone = (state) => Object.keys(TONES).find((tone) => TONES[tone].
 export const getSeverity = (state) => SEVERITIES[getTone(state)];
 export const getLoadTone = (ratio) => (ratio >= 0.85 ? "warning" : "");
 export const sumField = (items, key) => items.reduce((sum, item) => sum + (item[key] ?? 0), 0);
-export const countRefusals = (item) => Object.values(item.refusals ?? {}).reduce((sum, count) => sum + count, 0);
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export const formatState = (state) => state.replaceAll("_", " ").replace("mtu", "MTU");
@@ -76,7 +75,9 @@ export function createRow(cells, className = "") {
   );
 }
 
+// A narrow screen shows each cell's title before its value, in place of the header.
 export function createTable(titles, rows) {
+  for (const row of rows) titles.forEach((title, index) => row.children[index].setAttribute("data-title", title));
   const header = createElement(
     "tr",
     {},
