@@ -26,7 +26,7 @@ only later periods, and those without an end. The other had outlasted one region
 because the archive took itself for a backup. Archives connect to each other without gateways, so one that reaches another now fails a period without an end
 (`test_an_archive_that_restarts_while_its_gateway_is_down_fails_the_report`).
 
-**No fix is possible** for an archive that reaches no node at all. Its files and its input are the same whether the others are stopped or unreachable, and release 0.2.0 documents exit status 0 for the first
-(`test_the_report_has_every_byte_after_all_nodes_have_restarted`). It warns, and `--to now` fails.
+**Replaced** by [one rule](report-completeness.md): the exit status is 0 only if `complete_until` is the period's end. The exceptions for backups and for a minority of
+regions are gone, and so is the stored isolation.
 
 **Cost.** A start reads the newest file once more, and one more for each day on which a region has been unreachable.

@@ -13,5 +13,7 @@ If only other regions answer, those are the 5 s before the end of its isolation,
 
 **Tests.** `RestartedGatewayTest`. `AddedGatewayTest` is unchanged.
 
-**Limits.** A gateway that restarts while it is cut off still waits if no other gateway or archive answers at all (`LeadsIfNoOtherGatewayOrArchiveAnswers`, expected to fail). It also waits if only other regions
-answer, and another gateway led within those 5 s. An added gateway leads early if its clock is over 3 s ahead of the leader's.
+**Without any ledger** it still waited. Its peers know the difference: each heartbeat now has the age of the sender's list of gateways. A node that knew the gateway before its start needed no
+reload, so the wait ends at the first such heartbeat (`LeadsIfNoOtherGatewayOrArchiveAnswers`).
+
+**Limit.** An added gateway leads early if its clock is over 3 s ahead of the leader's.

@@ -17,4 +17,7 @@ A logical volume, RAID array or Btrfs file system on several disks has the IDs o
 | Two hosts that mount one server | Private addresses repeat between sites, so one server and two look alike, and a false match would stop all saving |
 | A ZFS pool beside another file system on its disk | Neither the mount table nor sysfs lists a pool's disks |
 
+The operator can tell, so `feedrelay check` warns of any two archives in one region. A warning only if all of them share a region would miss that any two make a packet saved.
+`test_check_warns_that_archives_in_one_region_may_share_hardware` replaces the expected failure.
+
 **Cost.** Archives that were counted twice now raise `shared_disk`, and need a second disk to save.

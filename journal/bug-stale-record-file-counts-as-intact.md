@@ -7,8 +7,12 @@ with 431 of 1,357 packets, and neither archive had a loss marker.
 
 **Cause.** Only a new disk answers that it has yet to copy a file. Any other undamaged file counts as intact, so the repair removes the damage without a marker.
 
-**Open.** Two remedies were considered, and neither was implemented. If no file with a pending copy counted as intact, a restart during a peer's outage would cause
+**Rejected.** If no file with a pending copy counted as intact, a restart during a peer's outage would cause
 [false loss markers](bug-damaged-only-copy-counts-as-complete.md). If that applied only after a day of downtime, a long power loss of all nodes would cause them.
-A fix has to compare the periods that the two files cover.
 
-**Test.** `AnArchiveThatMissedTheRecordsRepairsNoDamagedFile` (expected failure).
+**Fix.** A copy is intact only if it has every record that is still readable in the damaged file, apart from those of the last two minutes. That needs no new message, and is
+stricter than a comparison of periods. A damaged copy that adds old records also withdraws the verdict on earlier copies.
+
+**Limit.** An outage that lies wholly within the damaged bytes leaves nothing to compare. `report` then finds the loss only if a region's activity continues after it.
+
+**Tests.** `AnArchiveThatMissedTheRecordsRepairsNoDamagedFile`, `AStaleCopyCompletesNoNewDisk…`.

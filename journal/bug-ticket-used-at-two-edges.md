@@ -19,5 +19,9 @@ presented while no gateway ran.
 **Cost.** One or two bytes in each claim, and up to 8,192 void tickets (330 kB) at an edge. A subscriber that comes to the same edge more than eight times in quick
 succession gets only spare capacity there, for up to 2 s.
 
-**Limits.** A copy is guaranteed until the coordinator's answer, at most once in 2 s for each edge. If the edge and the coordinator both restart, nothing tells an
-ended subscription from one that their outage has interrupted, and the promise to the second wins (`RestartOfTheGatewayAndTheEdge…`, expected to fail).
+**Limits.** A copy is guaranteed until the coordinator's answer, at most once in 2 s for each edge. If all gateways and all three edges that keep a void ticket are down
+together, nothing tells an ended subscription from one that their outage has interrupted, and the promise to the second wins.
+
+**Replicas.** One edge was not enough: a restart of it and of the coordinator, or a rolling restart, revived the ended tickets. Each ticket now goes to three edges, and a gateway repeats them to an edge that
+reconnects (`RestartOfTheGatewayAndTheEdge…`, `ARollingRestartOfAllNodes…`). The replicated delivery records were rejected as the source, because a modified client need not send any. All edges
+were rejected too: a region of 329 edges would send each ticket 329 times.

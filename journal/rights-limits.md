@@ -11,7 +11,8 @@ Proof of freshness only moves the problem. From the authority, it needs that key
 a majority is required, and then one healthy path no longer suffices. What is possible is done: any honest node tells the client, which stores the entry; a new profile
 has the list; and saving, which can wait, [waits](bug-revoked-archives-as-sources.md).
 
-Test, expected to fail: `RevocationTest.ClientThatReachesOnlyARevokedNodeLeavesIt`.
+A client's status shows how many nodes have sent their list, and the age of its newest entry. The age alone would say little, since a true list can be months old.
+Test: `RevocationTest.ClientThatReachesOnlyARevokedNodeHasOneSourceOfRevocations`.
 
 ## A revoked subscriber's payload keys
 
@@ -27,7 +28,7 @@ It gets no more packets. If it can also capture another subscriber's link, its l
 
 Only release 0.1.0 issued these. Its `--region` chose the profile's contacts, which are not signed, so no node can learn a region that the holder could not change. The certificate
 grants every region, and nodes enforce exactly what the authority has signed. Refusing it would break the promise that those profiles keep working. `feedrelay grant` cannot issue
-one today, and the operator narrows an old one by revoking it and issuing another.
+one today, and the operator narrows an old one by revoking it and issuing another. `grants` and `check --profile` flag such a grant.
 
 ## The threat model
 
