@@ -10,9 +10,10 @@
 
 **Test.** `RistRunTrackerTest.AStepBackOfTheTimestampsAloneStartsNoRun`.
 
-**Still open.** The rule was the attempt to fix a lasting step back of more than `buffer`. librist then takes the packets for late ones and resets the flow, so about one `buffer`
-is lost, and counted (`RistTest.AnInputLosesNothingAtAStepBackOfTheTimestampsAlone`, expected to fail; it asserts the count, which follows with the next released packet).
-The first packet does not show whether a step lasts.
-B-frames at 2 frames/s also lose 15 to 44 of 650 packets, with a count. Rewriting the timestamps towards librist was not tried.
+**A lasting step back** of more than `buffer` still cost about one `buffer`, because librist takes the packets for late ones and resets the flow. The removed rule was an attempt
+to fix that. The first packet does not show whether a step lasts.
 
-Under load, 2 of 264 runs of that test lost nothing, for a reason that was not traced. It therefore makes up to five trials.
+`RistTimestampMapper` needs no such decision. After a run's first step, librist gets timestamps that advance by the sender's step, but never backwards and never by more than the
+time that has passed. The proxies XOR the difference into the datagram, which works under AES-CTR without encrypting again. Adding each step back to an offset was rejected on paper:
+with B-frames the offset grows without bound, and librist drops what it has held for twice its buffer.
+Tests: `RistTest.AnInputLosesNothingAtAStepBackOfTheTimestampsAlone`, `RistTimestampMapperTest.*`.

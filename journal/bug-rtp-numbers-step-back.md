@@ -29,3 +29,9 @@ two. The ingest took the last packet of a batch for the newest. It now takes the
 only an older packet, so the numbers stepped back. Every ingest has the publisher's checkpoints, though. If they are over 200 ms newer than all known packets,
 the numbers continue one second of the mean packet rate after the last checkpoint. They skip some, and all subscribers agree.
 `HandoverTest.RtpSequenceNumbersAdvanceIfOnlyAnIdleIngestRemains` shows it.
+
+**Agreement after a jump.** The offset kept one decoder running, and left its subscriber at odds with every later one, which corrupts an ST 2022-7 merge. Eight bits of the
+epoch ID now select the SSRC. An epoch that continues a position inherits them, any other draws them, and an output applies no offset across two SSRCs
+(`RtpNumbering.AgreesWithALaterSubscriberAfterAStepBack`). The offset remains within one SSRC, for the moment until a successor skips the numbers that its predecessor
+has repaired; without it a decoder would discard those packets. One draw in 256 repeats the SSRC, and then behaves as before. ffmpeg ignores the SSRC, so it now
+discards packets after a jump back. Walking forward to the right number in steps below 3,000 would have spared it that, at the price of 22 false losses and 5 s of disagreement; it was not built.

@@ -34,5 +34,9 @@ and the mean starts with its first sample. Tests: `ReportsAPossibleDropBeforeThe
 
 **No exact count is possible.** A decoder that drops a packet only advances its acknowledgement number, as a repair does, and no SRT message carries its drop count.
 A retransmission that arrives just before the packet is due and one that arrives just after it give the sender the same datagrams, and with jitter at the same times.
-Any threshold therefore misses drops or counts repairs. A live count, which is billed, takes the first error (`CountsADropWhoseAcknowledgementIsEarlyByJitter`, expected to fail),
+Any threshold therefore misses drops or counts repairs. A live count, which is billed, takes the first error in `dropped_packets`,
 and a replay's result takes the second.
+
+The output therefore reports bounds too. libsrt 1.5.1 drops only in its `tsbpd` thread, once a later packet is due, so no loss that is acknowledged within the latency is a drop. All later ones
+are `possible_drops`, and what the sender itself gives up is `certain_drops` (`CountsALossThatIsAcknowledgedAfterTheLatencyAsPossible`). A replay's result keeps the narrower margin, because
+the wide one includes most ordinary repairs on a long link.

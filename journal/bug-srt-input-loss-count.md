@@ -31,6 +31,9 @@ The statistics are read at each wake-up instead of every 20 ms.
 
 ## No fix is possible between connections
 
-Packets that are lost between two connections have no count (`SrtInput.CountsThePacketsThatAreLostBetweenTwoConnections`, expected to fail). The input
+Packets that are lost between two connections have no count. The input
 receives the same datagrams as from an encoder that paused and reconnected: each connection starts at a random sequence number, and no handshake names the
 previous one. An estimate from the bitrate would count every restart of an encoder as a loss.
+
+Each reconnection is therefore reported as `input_loss_unknown` (`SrtInput.ReportsALossOfUnknownSizeBetweenTwoConnections`). A part of the argument was wrong: messages are numbered from 1,
+so those that are lost before a connection's first released one can be counted, and now are (`SrtInput.CountsTheLostFirstMessagesOfAConnection`).

@@ -42,6 +42,14 @@ and the last one that a whole PMT has followed. A keyframe marks the second. The
 prediction's window runs from a candidate's PMT to the next PAT's PMT. A stream with PES packets waits 5.5 s for its
 first PAT, where 500 ms used to start a waiting subscriber without tables.
 
+## Several programs
+
+The marker followed the program whose PMT arrived first, so the start points depended on when the publisher started (model-run test). It now takes the PAT's order, and passes over a
+program whose video is absent. A program counts as present until shown otherwise: waiting for its first packet would discard its PMT, and with it the first keyframe of a file.
+
+TSDuck's `test-010.ts` released nothing. The guess was an absent first program. In fact its only three keyframes precede the first PAT that is followed by their PMT, so it has no
+start point, and `publish` now says so with `no_start_point`.
+
 ## What went wrong
 
 - The first version trusted anything with sync bytes 188 apart. The benchmark's payloads have a constant byte at every

@@ -22,7 +22,7 @@ class SrtDropEstimator {
     Duration round_trip{};
   };
 
-  // libsrt has taken messages of one packet each, with `timestamps`.
+  // libsrt has taken packets with `timestamps`.
   void add_messages(std::span<const Instant> timestamps);
   // `statistics` were read after the last add_messages, and before `now`.
   void update_count(Instant now, const Statistics& statistics);

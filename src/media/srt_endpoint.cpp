@@ -1,5 +1,7 @@
 #include "media/srt_endpoint.h"
 
+#include <bitstream/mpeg/ts.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -119,15 +121,17 @@ class SrtTransport final : public DecoderTransport {
     has_deadline_ = payload.deadline != kNever;
     const Limits limits = get_limits(peer);
     if (limits.message_bytes == 0) return SendResult::kDisconnected;
-    for (size_t offset = 0; offset < payload.bytes.size(); offset += limits.message_bytes) {
+    const size_t message_bytes = limits.get_message_size(payload.bytes);
+    for (size_t offset = 0; offset < payload.bytes.size(); offset += message_bytes) {
       const Instant now = read_monotonic_clock();
       if (now - limits.latency > payload.deadline) return SendResult::kExpired;
       SRT_MSGCTRL control = srt_msgctrl_default;
       // Without a deadline, the wait for a full buffer has no limit, and the decoder would discard so old a message.
       if (has_deadline_) control.srctime = srt_time_now() - (now - payload.release_time) / 1us;
-      const auto size = static_cast<int>(std::min(payload.bytes.size() - offset, limits.message_bytes));
+      const auto size = static_cast<int>(std::min(payload.bytes.size() - offset, message_bytes));
       if (srt_sendmsg2(peer, reinterpret_cast<const char*>(&payload.bytes[offset]), size, &control) != SRT_ERROR) {
-        connector_->get_peers().add_sent_message(peer, has_deadline_ ? payload.release_time : now);
+        connector_->get_peers().add_sent_message(peer, has_deadline_ ? payload.release_time : now,
+                                                 (static_cast<size_t>(size) - 1) / limits.packet_bytes + 1);
         continue;
       }
       const int error = srt_getlasterror(nullptr);
@@ -158,6 +162,15 @@ class SrtTransport final : public DecoderTransport {
   struct Limits {
     size_t message_bytes = 0;
     Duration latency{};
+    size_t packet_bytes = 0;  // The payload that fits the MSS.
+
+    // A libsrt decoder stops for good if it gives up a part of a message. MPEG-TS needs no message boundaries, so it is
+    // sent in messages of one packet.
+    size_t get_message_size(Bytes payload) const {
+      const bool is_split = std::min(payload.size(), message_bytes) > packet_bytes && packet_bytes >= TS_SIZE &&
+                            payload.size() % TS_SIZE == 0 && ts_validate(payload.data());
+      return is_split ? packet_bytes / TS_SIZE * TS_SIZE : message_bytes;
+    }
   };
 
   Limits get_limits(SRTSOCKET peer) {
@@ -165,7 +178,8 @@ class SrtTransport final : public DecoderTransport {
     const auto [entry, is_new] = limits_.try_emplace(peer);
     if (is_new) {
       entry->second = {static_cast<size_t>(get_srt_socket_value(peer, SRTO_PAYLOADSIZE)),
-                       std::chrono::milliseconds(get_srt_socket_value(peer, SRTO_PEERLATENCY))};
+                       std::chrono::milliseconds(get_srt_socket_value(peer, SRTO_PEERLATENCY)),
+                       static_cast<size_t>(std::max(get_srt_socket_value(peer, SRTO_MSS) - kSrtHeaderBytes, 1))};
     }
     return entry->second;
   }

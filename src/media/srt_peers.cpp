@@ -15,8 +15,7 @@ namespace {
 
 // A decoder acknowledges every 10 ms. This covers the first round trip too.
 constexpr Duration kAcknowledgementTimeout = 1s;
-// libsrt's byte counts include the IP, UDP and SRT headers.
-constexpr double kHeaderBytes = 44;
+constexpr double kHeaderBytes = kSrtHeaderBytes;
 // Below this MSS, a sender splits the largest live messages into several packets.
 constexpr int32_t kUnfragmentedMssBytes = 1500;
 // How long libsrt's own thread may take to skip a missing packet.
@@ -115,9 +114,10 @@ bool SrtPeers::select_source(SRTSOCKET socket, size_t message_bytes) {
   return true;
 }
 
-void SrtPeers::add_sent_message(SRTSOCKET socket, Instant timestamp) {
+void SrtPeers::add_sent_message(SRTSOCKET socket, Instant timestamp, size_t packet_count) {
   const std::lock_guard lock(mutex_);
-  sent_timestamps_[socket].push_back(timestamp);
+  std::vector<Instant>& timestamps = sent_timestamps_[socket];
+  timestamps.insert(timestamps.end(), packet_count, timestamp);
 }
 
 std::vector<Instant> SrtPeers::take_sent_timestamps(SRTSOCKET socket) {
@@ -207,7 +207,7 @@ bool SrtPeers::is_blocked_by_fragment(Instant now, Peer& peer) const {
   spdlog::warn(
       "{}: closing the connection to {}, because libsrt cannot continue after the loss of a part of a message; with "
       "mss={}, set the encoder's packet size to at most {} bytes",
-      name_, peer.address.to_string(), mss_bytes, mss_bytes - static_cast<int32_t>(kHeaderBytes));
+      name_, peer.address.to_string(), mss_bytes, mss_bytes - kSrtHeaderBytes);
   return true;
 }
 

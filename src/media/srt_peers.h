@@ -40,8 +40,8 @@ class SrtPeers {
   // releases nothing that is behind a missing packet.
   uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
 
-  // libsrt has taken a message with `timestamp` for the decoder at `socket`.
-  void add_sent_message(SRTSOCKET socket, Instant timestamp);
+  // libsrt has taken a message of `packet_count` packets with `timestamp` for the decoder at `socket`.
+  void add_sent_message(SRTSOCKET socket, Instant timestamp, size_t packet_count);
   // At the end of an output: counts them as dropped.
   void count_unacknowledged_packets();
 

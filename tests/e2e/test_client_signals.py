@@ -81,3 +81,14 @@ def test_a_reload_replaces_the_gateways(network):
     subscription.profile_path.write_text(text)
     reload_profile(subscription, "profile_reloaded")
     wait_until(lambda: read_events(subscription.events_path, "accepted"), "the subscription is accepted")
+
+
+def test_sighup_ends_a_replay_with_its_final_event(network):
+    events_path = network.directory / "replay.jsonl"
+    options = ["--profile", grant_profile(network, "profile.toml"), "--events", events_path, "--timeout", 600]
+    previous_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # The tests may run under nohup.
+    network.start_process("replay", "replay", "--feed", "feed-0", *options, "--output", network.directory / "replay.ts")
+    signal.signal(signal.SIGHUP, previous_handler)
+    wait_until(lambda: "replaying" in network.read_log("replay"), "the replay has started")
+    assert network.stop_process("replay", signal.SIGHUP) == 0
+    assert read_events(events_path)[-1]["event"] == "incomplete"

@@ -311,6 +311,16 @@ TEST(SrtInput, AListenerContinuesAfterTheLossOfAPartOfAMessage) { expect_recover
 
 TEST(SrtInput, ACallerContinuesAfterTheLossOfAPartOfAMessage) { expect_recovery_from_lost_fragment(false); }
 
+TEST(SrtOutput, SendsATransportStreamInMessagesThatFitASmallMss) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(format_srt_url(port, "mode=listener&mss=1280"));
+  const std::unique_ptr<Output> output = open_test_output(format_srt_url(port, ""));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  ASSERT_EQ(write_payloads(*output, {Buffer(1316, 0x47)}), 1);
+  ASSERT_TRUE(recorder.wait_for_packets(2));
+  EXPECT_EQ(recorder.payloads, (std::vector{Buffer(1128, 0x47), Buffer(188, 0x47)}));
+}
+
 TEST(SrtInput, CountsNoLossForAPacketThatFecRebuilds) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener&latency=1500&packetfilter=fec,cols:4,arq:never"));

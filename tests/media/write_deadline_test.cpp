@@ -69,5 +69,18 @@ TEST(WriteDeadline, AppliesToUdpRtpAndPipeOutputs) {
   }
 }
 
+TEST(WriteDeadline, OpensNoDescriptorInAPreparedThread) {
+  const UdpSocket socket = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  const auto find_free_descriptor = [&] {
+    return FileDescriptor(fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0)).get();
+  };
+  std::jthread([&] {
+    WriteDeadline::prepare_thread();
+    const int free_descriptor = find_free_descriptor();
+    const WriteDeadline deadline(socket.get_descriptor(), read_monotonic_clock() + 1h);
+    EXPECT_EQ(find_free_descriptor(), free_descriptor);
+  }).join();
+}
+
 }  // namespace
 }  // namespace feedrelay
