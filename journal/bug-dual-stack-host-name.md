@@ -2,7 +2,8 @@
 
 **Found by** a model-run test. The resolver erased the IPv6 addresses of a name that had an IPv4 address.
 
-**Fix.** Inputs and outputs take all addresses that have a route, IPv4 first. A UDP output moves on when the kernel refuses its writes. Names in `network.toml` keep the old rule, because every host
+**Fix.** Inputs and outputs take all addresses that have a route, IPv4 first. A UDP output checks the routes every second. Its first version moved on whenever writes failed, and after a flap of the interface could have stayed on
+IPv6, where most decoders do not listen. Names in `network.toml` keep the old rule, because every host
 must get the same address, whatever its routes.
 
 **Test.** `DualStackTest.*`.

@@ -24,6 +24,8 @@ class RemoteAddress {
   bool refresh(Instant now);
   // Empty until the name has resolved once.
   std::optional<SocketAddress> get_address() const;
+  // All of the last answer, with port 0.
+  const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
 
  private:
   void poll_lookup(Instant now);

@@ -7,7 +7,6 @@
 #include "media/remote_address.h"
 #include "media/udp_options.h"
 #include "media/write_deadline.h"
-#include "runtime/clock.h"
 #include "runtime/native_address.h"
 #include "runtime/udp_sender.h"
 
@@ -116,72 +115,72 @@ Result<std::unique_ptr<Output>> open_resolved_output(const UdpOptions& options) 
   return std::make_unique<UdpOutput>(std::move(*socket), options.address, std::move(*interface));
 }
 
-// The addresses of `host` that a socket with the option `localaddr` can send to.
-Result<std::vector<SocketAddress>> resolve_destination(const std::string& host, const std::string& interface) {
-  return resolve_routed_host(host).map([&](std::vector<SocketAddress> addresses) {
-    if (const std::optional<SocketAddress> local = parse_numeric_host(interface)) {
-      const auto has_other_family = [&](const SocketAddress& other) { return other.is_ipv4() != local->is_ipv4(); };
-      if (!std::ranges::all_of(addresses, has_other_family)) std::erase_if(addresses, has_other_family);
-    }
-    return addresses;
-  });
-}
-
-// For a host name. It has no receiver until the name resolves, and keeps an address for as long as it can send there.
+// For a host name. It has no receiver until the name resolves, and keeps that answer. UDP does not show where a decoder
+// listens, so it sends to the first address that has a route.
 class NamedUdpOutput final : public Output {
  public:
-  // `output` is null if the name has not resolved, and otherwise sends to options.address.
-  NamedUdpOutput(const Url& url, UdpOptions options, std::unique_ptr<Output> output)
-      : remote_(
-            url.host, url.port,
-            [interface = options.interface](const std::string& host) { return resolve_destination(host, interface); }),
-        options_(std::move(options)),
-        output_(std::move(output)) {}
+  NamedUdpOutput(const Url& url, UdpOptions options)
+      : remote_(url.host, url.port, resolve_host), port_(url.port), options_(std::move(options)) {}
+
+  Result<> open_first_address(std::vector<SocketAddress> addresses) {
+    addresses_ = std::move(addresses);
+    if (const std::optional<SocketAddress> local = parse_numeric_host(options_.interface)) {
+      const auto has_other_family = [&](const SocketAddress& other) { return other.is_ipv4() != local->is_ipv4(); };
+      if (!std::ranges::all_of(addresses_, has_other_family)) std::erase_if(addresses_, has_other_family);
+    }
+    open_address(find_routed_address().value_or(addresses_.front()));
+    return output_.map([](const std::unique_ptr<Output>&) {});
+  }
 
   bool is_connected(Instant now) override {
-    if (has_address() && !is_failing_) return true;
-    remote_.refresh(now);
-    const std::optional<SocketAddress> address = remote_.get_address();
-    if (address && (!has_address() || *address != options_.address)) {
-      options_.address = *address;
-      output_ = nullptr;  // Frees the local port.
-      output_ = open_resolved_output(options_);
-      is_failing_ = false;
+    if (addresses_.empty() && remote_.refresh(now)) std::ignore = open_first_address(remote_.get_addresses());
+    if (addresses_.size() > 1 && now >= next_check_time_) {
+      next_check_time_ = now + kInterfaceCheckInterval;
+      if (const auto address = find_routed_address(); address && address->ip != options_.address.ip)
+        open_address(*address);
     }
-    return has_address();
+    return !addresses_.empty();
   }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
-    if (!output_) return tl::unexpected(output_.error());
-    if (!has_address()) return 0;
-    Result<size_t> count = (*output_)->write(now, deadline, payloads);
-    is_failing_ = count.value_or(0) == 0 && read_monotonic_clock() < deadline;
-    return count;
+    if (addresses_.empty()) return 0;
+    return output_.and_then(
+        [&](const std::unique_ptr<Output>& output) { return output->write(now, deadline, payloads); });
   }
 
  private:
-  bool has_address() const { return !output_ || *output_ != nullptr; }
+  std::optional<SocketAddress> find_routed_address() const {
+    const auto address = std::ranges::find_if(addresses_, has_route);
+    return address != addresses_.end() ? std::optional(*address) : std::nullopt;
+  }
+
+  void open_address(const SocketAddress& address) {
+    options_.address = {address.ip, port_};
+    output_ = nullptr;  // Frees the local port.
+    output_ = open_resolved_output(options_);
+  }
 
   RemoteAddress remote_;
+  uint16_t port_;
   UdpOptions options_;
+  std::vector<SocketAddress> addresses_;
   Result<std::unique_ptr<Output>> output_;
-  bool is_failing_ = false;  // The kernel has refused the last write.
+  Instant next_check_time_ = kLongAgo;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Output>> open_udp_output(Url& url) {
   if (url.host.empty()) return make_error("an output needs the host to send to, as in udp://127.0.0.1:{}", url.port);
-  const Result<SocketAddress> address = resolve_address(url.host, url.port);
-  Result<UdpOptions> options = UdpOptions::read(url, address.value_or(SocketAddress{}));
+  const Result<std::vector<SocketAddress>> addresses = resolve_host(url.host);
+  const Result<UdpOptions> options =
+      UdpOptions::read(url, addresses ? SocketAddress{addresses->front().ip, url.port} : SocketAddress{});
   if (!options) return tl::unexpected(options.error());
-  if (parse_numeric_host(url.host)) return open_resolved_output(*options);
-  if (!address) return std::make_unique<NamedUdpOutput>(url, *options, nullptr);
-  if (!options->interface.empty())
-    options->address.ip = resolve_destination(url.host, options->interface).value_or(std::vector{*address}).front().ip;
-  return open_resolved_output(*options).map([&](std::unique_ptr<Output> output) -> std::unique_ptr<Output> {
-    return std::make_unique<NamedUdpOutput>(url, *options, std::move(output));
-  });
+  if (addresses && addresses->size() == 1) return open_resolved_output(*options);
+  auto output = std::make_unique<NamedUdpOutput>(url, *options);
+  if (const Result<> opened = addresses ? output->open_first_address(*addresses) : Result<>(); !opened)
+    return tl::unexpected(opened.error());
+  return output;
 }
 
 }  // namespace feedrelay

@@ -31,6 +31,8 @@ Result<std::vector<SocketAddress>> list_addresses(const std::string& host, int f
   return addresses;
 }
 
+}  // namespace
+
 // Connecting a UDP socket looks up the route and sends nothing. EACCES is the answer for a broadcast address.
 bool has_route(const SocketAddress& address) {
   constexpr uint16_t kDiscardPort = 9;
@@ -39,8 +41,6 @@ bool has_route(const SocketAddress& address) {
   return descriptor.is_open() &&
          (connect(descriptor.get(), &native.generic, native.get_size()) == 0 || (errno == EACCES && address.is_ipv4()));
 }
-
-}  // namespace
 
 Result<std::vector<SocketAddress>> resolve_host(const std::string& host) { return list_addresses(host, 0); }
 

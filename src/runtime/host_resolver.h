@@ -9,6 +9,8 @@
 
 namespace feedrelay {
 
+// Does not block.
+bool has_route(const SocketAddress& address);
 // Blocks. Returns the addresses of `host`, IPv4 first: at least one, with port 0.
 Result<std::vector<SocketAddress>> resolve_host(const std::string& host);
 // The same without the addresses to which this host has no route, unless it has a route to none.

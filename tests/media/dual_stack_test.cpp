@@ -46,7 +46,7 @@ TEST_F(DualStackTest, ACallerTriesIpv6IfIpv4DoesNotAnswer) {
   expect_delivery("srt://[fd00:5::2]:5002?mode=listener", "srt://peer.test:5002");
 }
 
-TEST_F(DualStackTest, AUdpOutputPrefersIpv4AndMovesWhenItsRouteIsRemoved) {
+TEST_F(DualStackTest, AUdpOutputUsesIpv6OnlyWhileIpv4HasNoRoute) {
   if (!enter_namespaces()) return;
   create_interface(1);
   expect_delivery("udp://[fd00:5::2]:5002", "udp://peer.test:5002?localaddr=fd00:5::2");
@@ -56,6 +56,8 @@ TEST_F(DualStackTest, AUdpOutputPrefersIpv4AndMovesWhenItsRouteIsRemoved) {
   ASSERT_TRUE(send_until_received(*output, kFirstPayload, ipv4_recorder));
   ASSERT_TRUE(run_shell("ip link delete net1"));
   EXPECT_TRUE(send_until_received(*output, kSecondPayload, ipv6_recorder));
+  create_interface(1);
+  EXPECT_TRUE(send_until_received(*output, Buffer(188, 3), ipv4_recorder));
 }
 
 }  // namespace
