@@ -10,9 +10,10 @@
 | A proxy that marks every packet as a whole message, and reassembly above libsrt | Would lose one message only. It needs a hop for every packet of every SRT input, in three modes, because the MSS is known only after the handshake. Not built |
 | Close the connection | Chosen |
 
-**Fix.** With an MSS below 1,500, a connection is closed if it has yielded no message for 200 ms while its buffer spans the latency and 200 ms more. What it held counts as lost, and the warning
+**Fix.** With an MSS below 1,500, a connection is closed if it has yielded no message for 100 ms while its buffer spans the latency and 100 ms more. What it held counts as lost, and the warning
 names the packet size that fits. An output sends MPEG-TS in messages of one packet, so that its decoders cannot stop in this way.
 
 **Test.** `SrtInput.AListenerContinuesAfterTheLossOfAPartOfAMessage`, the same for a caller, and `SrtOutput.SendsATransportStreamInMessagesThatFitASmallMss`.
 
-**Cost.** Each such loss costs the latency, 200 ms and the reconnection. An encoder that does not reconnect, such as a plain ffmpeg, exits.
+**Cost.** Each such loss costs the latency, 100 ms and the reconnection. An encoder that does not reconnect, such as a plain ffmpeg, exits.
+With one such loss per second at the default latency, a first timeout of 200 ms lost 450 to 452 of 1,800 messages.

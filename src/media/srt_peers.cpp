@@ -19,7 +19,7 @@ constexpr double kHeaderBytes = kSrtHeaderBytes;
 // Below this MSS, a sender splits the largest live messages into several packets.
 constexpr int32_t kUnfragmentedMssBytes = 1500;
 // How long libsrt's own thread may take to skip a missing packet.
-constexpr Duration kReleaseTimeout = 200ms;
+constexpr Duration kReleaseTimeout = 100ms;
 
 // pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
 uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {
