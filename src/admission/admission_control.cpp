@@ -140,6 +140,7 @@ class AdmissionControl final : public RelayAdmissionService {
     status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, shedder_.is_saturated(),
                             node_.uplink_rate, load_, subscription_count_, feed_counts_.size()});
     status.queue_length = requests_.size();
+    if (shedder_.is_saturated()) status.shortage_time = now;
     return status;
   }
 
@@ -520,6 +521,9 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (client.claim.kind != ClaimKind::kStandby) {
       ++status_.refusals[std::string(get_reason_name(denial))];
     }
+    // The delivery records confirm a suspension by this.
+    const bool is_denied = client.claim.is_suspended && denial != Denial::kNone && denial != Denial::kSubscriptionLimit;
+    if (reply.suspension != Denial::kNone || is_denied) status_.shortage_time = now;
     if (is_subscribed(client) && tickets_.attach_ticket(now, client, node_.region, *config_, reply))
       send_notice(client);
     // Handshakes with other saturated or full edges would only add to their load.

@@ -35,6 +35,8 @@ struct AdmissionStatus {
   std::map<std::string, uint64_t, std::less<>> refusals;  // By reason.
   uint64_t invalid_messages = 0;
   uint64_t invalid_tickets = 0;
+  // Edges only: when it last told a subscriber that it lacks capacity, or had none left.
+  Instant shortage_time = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -111,6 +111,8 @@ FeedSample FeedReceiver::create_sample(Instant now) {
     const DeliveryCounters& counters = sample.counters[destination.index] = destination.delivery.get_counters();
     missed_count += counters.gap_packets + counters.dropped_packets;
     if (destination.has_failed) sample.problems.push_back(fmt::format("output {} has failed", destination.index));
+    if (now - destination.unread_time < kGapMemory)
+      sample.problems.push_back(fmt::format("output {} has no receiver", destination.index));
   }
   if (std::exchange(missed_count_, missed_count) != missed_count) gap_time_ = now;
   if (verdict_.decision != Decision::kAccepted)
@@ -139,11 +141,33 @@ void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
 
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                               const MediaKey& key) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_release(now, deadline, packets, key); });
+  const auto count_bytes = [&](size_t packet_count) {
+    uint64_t byte_count = 0;
+    for (const Packet* packet : packets.first(packet_count)) byte_count += packet->get_payload_size();
+    return byte_count;
+  };
+  absl::InlinedVector<size_t, 4> unread_counts;
+  bool has_had_receiver = false;
   for (Destination& destination : destinations_) {
-    if (!destination.has_failed) continue;
-    destination.skipped_packets += packets.size();
-    for (const Packet* packet : packets) destination.skipped_bytes += packet->get_payload_size();
+    const DeliveryCounters& counters = destination.delivery.get_counters();
+    const uint64_t previous_count = counters.unread_packets;
+    if (destination.has_failed) {
+      destination.skipped_packets += packets.size();
+      destination.skipped_bytes += count_bytes(packets.size());
+    } else {
+      destination.delivery.on_release(now, deadline, packets, key);
+    }
+    unread_counts.push_back(std::min<size_t>(counters.unread_packets - previous_count, packets.size()));
+    has_had_receiver |= counters.released_packets + counters.unwritten_packets > 0;
+  }
+  auto unread_count = unread_counts.begin();
+  for (Destination& destination : destinations_) {
+    const size_t count = *unread_count++;
+    // Beside another output, one that no receiver has used yet is a spare.
+    if (count == 0 || (has_had_receiver && destination.delivery.get_counters().released_packets == 0)) continue;
+    destination.unread_packets += count;
+    destination.unread_bytes += count_bytes(count);
+    destination.unread_time = now;
   }
 }
 
@@ -153,6 +177,10 @@ void FeedReceiver::on_gap(Instant now, EpochId epoch, SequenceRange range) {
 
 void FeedReceiver::on_late_packet(Duration lateness) {
   for_each_delivery([&](Delivery& delivery) { delivery.on_late_packet(lateness); });
+}
+
+void FeedReceiver::on_epoch_join(JoinFlags flags) {
+  for_each_delivery([&](Delivery& delivery) { delivery.on_epoch_join(flags); });
 }
 
 void FeedReceiver::on_epoch_changed(Instant now, EpochId epoch) {
@@ -186,9 +214,10 @@ absl::InlinedVector<OutputLosses, 4> FeedReceiver::list_output_losses() const {
     const uint64_t mean_bytes = counters.released_bytes / std::max<uint64_t>(counters.released_packets, 1);
     losses.push_back({.blocked_packets = counters.blocked_packets + lost_packets,
                       .late_packets = counters.late_packets,
-                      .unwritten_packets = counters.unwritten_packets + lost_packets,
+                      .unwritten_packets = counters.unwritten_packets + lost_packets + destination.unread_packets,
                       .unwritten_bytes = counters.unwritten_bytes + counters.dropped_packets * mean_bytes +
-                                         destination.skipped_bytes});
+                                         destination.skipped_bytes + destination.unread_bytes,
+                      .unread_packets = destination.unread_packets});
   }
   return losses;
 }

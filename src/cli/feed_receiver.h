@@ -23,6 +23,7 @@ namespace feedrelay {
 struct FeedSample {
   std::map<size_t, DeliveryCounters> counters;  // By the index of the --output option.
   std::vector<std::string> problems;
+  std::optional<UnsentReport> interim_report;
 };
 
 // Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed.
@@ -62,6 +63,10 @@ class FeedReceiver final : private SubscriberListener {
     // Released after the failure.
     uint64_t skipped_packets = 0;
     uint64_t skipped_bytes = 0;
+    // Released while it had no receiver, and was expected to have one.
+    uint64_t unread_packets = 0;
+    uint64_t unread_bytes = 0;
+    Instant unread_time = kLongAgo;
 
     Destination(size_t output_index, std::string prefix, std::unique_ptr<Output> opened_output, EventWriter writer)
         : index(output_index),
@@ -84,14 +89,17 @@ class FeedReceiver final : private SubscriberListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
+  void on_epoch_join(JoinFlags flags) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override;
   void on_suspended(Instant now, const std::string& reason) override;
   void on_resumed(Instant now) override;
   OutputLosses get_output_losses() const override;
+  uint32_t get_host_id() const override { return host_id_; }
 
   std::string feed_;
+  uint32_t host_id_ = static_cast<uint32_t>(read_monotonic_clock_id());
   EventWriter events_;
   std::unique_ptr<ClientNetwork> network_;
   EventLoop loop_;

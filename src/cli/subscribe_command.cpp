@@ -111,6 +111,15 @@ ExitStatus run_receivers(ClientSetup& setup, const std::string& profile_path, Re
       if (--running_count == 0) loop.stop();
     });
   }
+  // On this thread, because those that release packets must not wait for a disk.
+  Timer report_timer(loop, [&](Instant now) {
+    for (auto& [feed, files] : report_files) {
+      files.set_serial(reloader.get_identity().serial);
+      files.store_interim_report(receivers.at(feed).get_sample().interim_report);
+    }
+    return now + kDeliveryReportInterval;
+  });
+  report_timer.set_deadline(read_monotonic_clock());
   loop.run();
   for (auto& [feed, receiver] : receivers) receiver.request_stop();
   std::set<ExitStatus> statuses;

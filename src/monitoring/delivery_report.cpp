@@ -23,6 +23,16 @@ struct Gap {
   Interval interval;    // Within the period.
   Duration duration{};  // Without the parts of `interval` that have another cause.
   uint64_t packet_count = 0;
+
+  void add_interval(const Interval& later) {
+    duration += later.end - later.start;
+    interval.end = later.end;
+    interval.is_ongoing = later.is_ongoing;
+    const auto get_detail_level = [](const Finding& finding) {
+      return std::pair{!finding.get_reason().empty(), finding.event != nullptr};
+    };
+    if (get_detail_level(later.finding) > get_detail_level(interval.finding)) interval.finding = later.finding;
+  }
 };
 
 struct Totals {
@@ -33,6 +43,7 @@ struct Totals {
   uint64_t gap_count = 0;
   uint64_t gap_packets = 0;
   std::set<std::string> edges;
+  bool is_provisional = false;  // The period has a share of a span that still grows.
 
   void add_totals(const Totals& other) {
     for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
@@ -41,6 +52,7 @@ struct Totals {
     released_bytes += other.released_bytes;
     gap_count += other.gap_count;
     gap_packets += other.gap_packets;
+    is_provisional |= other.is_provisional;
     edges.insert(other.edges.begin(), other.edges.end());
   }
 
@@ -64,14 +76,16 @@ struct Totals {
             {"gap_packets", gap_packets},
             {"gap_seconds", format_seconds(gap_duration)},
             {"gap_seconds_by_cause", std::move(causes)},
+            {"unknown_seconds", format_seconds(durations[Outcome::kUnknown] + durations[Outcome::kIndeterminate])},
             {"availability", availability},
+            {"provisional", is_provisional},
             {"edges", edges}};
   }
 };
 
 // Adds the part of `timeline` that lies within the period. Counts are prorated by time.
 void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& query, Totals& totals,
-                  std::vector<Gap>& gaps) {
+                  std::vector<Gap>& gaps, std::vector<Gap>& unknown_periods) {
   bool is_in_period = false;
   std::map<Outcome, size_t> gap_indexes;  // Of the current gap, which has one row for each cause.
   for (const Interval& whole : timeline) {
@@ -92,6 +106,13 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
     totals.gap_packets += prorate(whole.gap_packets);
     totals.edges.insert(record.node);
+    totals.is_provisional |= whole.has_releases && record.status == RecordStatus::kOpen && share < 1;
+    if (outcome == Outcome::kIndeterminate) {
+      const Gap* last = unknown_periods.empty() ? nullptr : &unknown_periods.back();
+      if (last == nullptr || last->interval.record != &record || last->interval.end != interval.start)
+        unknown_periods.push_back({interval});
+      unknown_periods.back().add_interval(interval);
+    }
     if (!is_gap(outcome)) {
       gap_indexes.clear();
       continue;
@@ -100,10 +121,7 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     const auto [position, is_new] = gap_indexes.try_emplace(outcome, gaps.size());
     if (is_new) gaps.push_back({interval});
     Gap& gap = gaps[position->second];
-    gap.duration += duration;
-    gap.interval.end = interval.end;
-    gap.interval.is_ongoing = interval.is_ongoing;
-    if (gap.interval.finding.event == nullptr) gap.interval.finding = interval.finding;
+    gap.add_interval(interval);
     gap.packet_count += prorate(whole.gap_packets);
   }
   totals.subscription_count += is_in_period ? 1 : 0;
@@ -121,6 +139,7 @@ json create_gap(const Gap& gap) {
           {"seconds", format_seconds(std::max(gap.duration, kMinGapDuration))},
           {"packets", gap.packet_count},
           {"cause", get_outcome_name(interval.finding.outcome)},
+          {"reason", interval.finding.get_reason().empty() ? json() : json(interval.finding.get_reason())},
           {"detail", interval.finding.describe()}};
 }
 
@@ -150,14 +169,16 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   const Attribution attribution(config, records, now);
   std::map<std::string, std::map<std::string, Totals>> totals_by_client;
   std::vector<Gap> gaps;
+  std::vector<Gap> unknown_periods;
   for (auto first = records.begin(), last = first; first != records.end(); first = last) {
     last = std::find_if(first, records.end(), [&](const Record& record) { return record.series != first->series; });
     if (first->is_event()) continue;
     Totals totals;
-    add_timeline(attribution.build_timeline({first, last}), query, totals, gaps);
+    add_timeline(attribution.build_timeline({first, last}), query, totals, gaps, unknown_periods);
     if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
   }
-  std::ranges::stable_sort(gaps, {}, [](const Gap& gap) { return gap.interval.start; });
+  for (std::vector<Gap>* rows : {&gaps, &unknown_periods})
+    std::ranges::stable_sort(*rows, {}, [](const Gap& gap) { return gap.interval.start; });
 
   json clients = json::array();
   std::set<std::string> feeds{query.feed};
@@ -173,8 +194,9 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   }
   std::vector<Event> events = attribution.get_events().list_events();
   std::erase_if(events, [&](const Event& event) {
-    const bool is_of_other_feed = event.kind <= EventKind::kVenueUnreachable && !feeds.contains(event.subject) &&
-                                  !(query.client.empty() && query.feed.empty());
+    const bool is_of_other_feed =
+        (event.kind <= EventKind::kVenueUnreachable || event.kind >= EventKind::kUplinkImpaired) &&
+        !feeds.contains(event.subject) && !(query.client.empty() && query.feed.empty());
     return is_of_other_feed || event.start >= query.to || event.end + attribution.get_delay(event.end) < query.from;
   });
   return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},
@@ -182,6 +204,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
           {"clients", std::move(clients)},
           {"gap_count", gaps.size()},
           {"gaps", create_newest(gaps, max_row_count, create_gap)},
+          {"unknown_periods", create_newest(unknown_periods, max_row_count, create_gap)},
           {"event_count", events.size()},
           {"events", create_newest(events, max_row_count, create_event)}};
 }

@@ -42,6 +42,10 @@ struct DeliveryView {
   std::vector<Outage> outages;
   std::set<std::string> unknown_feeds;        // No gateway of their venue's region is in contact.
   std::map<std::string, Duration> air_times;  // Of the feeds that are on air: at least this long.
+  std::optional<Outage> indeterminate;        // The silent subscriptions that may have ended. They are in no count.
+  std::map<std::string, WallTime> publisher_times;  // By feed: when a publisher was last heard, within a day.
+  std::set<std::string> lost_standby_feeds;         // Off air, unless a standby that is not heard has input.
+  std::set<std::string> unconfigured_feeds;         // The network has them, and this gateway's configuration does not.
 };
 
 DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& ledger, WallTime now, bool is_current);

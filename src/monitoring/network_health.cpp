@@ -36,6 +36,7 @@ class Assessment {
       }
     }
     add_outages();
+    add_uncertainties();
     if (!delivery.is_current)
       add_risk(true, "delivery", "this gateway has not received the current records of every region");
     add_nodes();
@@ -77,6 +78,18 @@ class Assessment {
       explained_nodes_.insert(outage.failed_nodes.begin(), outage.failed_nodes.end());
       if (outage.cause == Outcome::kVenue) explained_feeds_.insert(outage.feeds.begin(), outage.feeds.end());
     }
+  }
+
+  void add_uncertainties() {
+    if (const std::optional<Outage>& silent = delivery_.indeterminate) {
+      add_risk(false, format_names({silent->clients.begin(), silent->clients.end()}),
+               fmt::format("silent subscriptions that may have ended: {}, the first since {}",
+                           silent->subscription_count, format_utc_time(silent->start)));
+    }
+    for (const std::string& feed : delivery_.lost_standby_feeds)
+      add_risk(false, feed, describe_event({EventKind::kStandbyLost, feed}));
+    for (const std::string& feed : delivery_.unconfigured_feeds)
+      add_risk(false, feed, "missing from this gateway's configuration");
   }
 
   // Nodes of one region with the same symptom are one problem.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "monitoring/delivery_report.h"
 #include "monitoring/network_health.h"
 #include "monitoring/path_view.h"
 #include "monitoring/request_view.h"
@@ -149,8 +150,10 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
     if (summary == nullptr) continue;
     for (const FeedSummary& feed : summary->feeds) feeds[feed.name].add_feed(node, feed);
   }
+  std::vector<FeedConfig> known_feeds = config.feeds;
+  for (const std::string& name : delivery.unconfigured_feeds) known_feeds.push_back({name});
   json views = json::array();
-  for (const FeedConfig& feed : config.feeds) {
+  for (const FeedConfig& feed : known_feeds) {
     const FeedTotals& totals = feeds[feed.name];
     const auto event = delivery.feed_events.find(feed.name);
     views.push_back(
@@ -163,7 +166,12 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
          {"declared_bytes_per_second", create_rate_value(feed.bitrate)},
          {"margin_seconds", create_duration_value(totals.margin)},
          {"save_lag_seconds", create_duration_value(totals.save_lag)}});
-    if (delivery.unknown_feeds.contains(feed.name) && !totals.is_flowing) views.back()["state"] = "unknown";
+    const bool is_unknown =
+        delivery.unknown_feeds.contains(feed.name) || delivery.lost_standby_feeds.contains(feed.name);
+    if (is_unknown && !totals.is_flowing) views.back()["state"] = "unknown";
+    const auto heard = delivery.publisher_times.find(feed.name);
+    views.back()["publisher_heard_at"] =
+        heard != delivery.publisher_times.end() ? json(format_utc_time(heard->second)) : json();
     views.back().update(format_counts(delivery.counts_by_feed, feed.name));
   }
   return views;

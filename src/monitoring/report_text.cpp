@@ -28,6 +28,7 @@ json list_rows(const json& report) {
 
 std::string format_csv_field(const json& value) {
   if (value.is_null()) return "";
+  if (value.is_boolean()) return value.get<bool>() ? "1" : "0";
   if (!value.is_string()) return value.dump();
   const std::string text = format_cell(value);
   // Spreadsheets evaluate a formula even in quotation marks.
@@ -58,8 +59,12 @@ std::string format_report_text(const json& report) {
                         {"GAPS", "gaps"},
                         {"GAP TIME", "gap_seconds", format_seconds},
                         {"GAP PACKETS", "gap_packets"},
+                        {"UNKNOWN", "unknown_seconds", format_seconds},
                         {"AVAILABILITY", "availability", format_availability}},
                        list_rows(report));
+  const auto is_provisional = [](const json& client) { return client.at("provisional").get<bool>(); };
+  if (std::any_of(report.at("clients").begin(), report.at("clients").end(), is_provisional))
+    text += "\nBytes and packets are provisional: the period has a share of records that grow for up to 15 minutes.\n";
   json gaps = report.at("gaps");
   for (json& gap : gaps) {
     if (gap.at("ongoing").get<bool>()) gap["detail"] = format_cell(gap.at("detail")) + " (ongoing)";
@@ -73,6 +78,12 @@ std::string format_report_text(const json& report) {
                         {"CAUSE", "cause"},
                         {"DETAIL", "detail"}},
                        gaps);
+  text += format_table({{"UNKNOWN FROM", "start"},
+                        {"DURATION", "seconds", format_seconds},
+                        {"CLIENT", "client"},
+                        {"FEED", "feed"},
+                        {"DETAIL", "detail"}},
+                       report.at("unknown_periods"));
   return text + format_table({{"EVENT START", "start"}, {"END", "end"}, {"EVENT", "detail"}}, report.at("events"));
 }
 
@@ -81,7 +92,7 @@ std::string format_report_csv(const json& report) {
       "client",         "feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets",
       "released_bytes", "gaps", "gap_packets",   "gap_seconds",    "availability"};
   for (const Outcome cause : kGapCauses) keys.push_back(fmt::format("{}_gap_seconds", get_outcome_name(cause)));
-  keys.emplace_back("complete_until");
+  keys.insert(keys.end(), {"unknown_seconds", "provisional", "complete_until"});
   std::string text = fmt::format("{}\r\n", fmt::join(keys, ","));
   for (json& row : list_rows(report)) {
     for (const auto& cause : row.at("gap_seconds_by_cause").items()) row[cause.key() + "_gap_seconds"] = cause.value();

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/stream_position.h"
 #include "node/certificate_summary.h"
+#include "node/span_anchor.h"
 #include "wire/codec.h"
 
 namespace feedrelay {
@@ -17,17 +17,19 @@ inline constexpr uint8_t kFirstDeliveryMessageType = kFirstTelemetryMessageType 
 inline constexpr Duration kDeliveryReportInterval = 1s;
 // A longer span is split, which bounds the error of prorating its bytes.
 inline constexpr Duration kMaxSpanDuration = 15min;
+inline constexpr size_t kMaxReasonBytes = 32;
 
 // The values are stored. From kVenue on, the subscriber lacks packets for that cause.
 enum class DeliveryState : uint8_t {
   kStarting,  // Accepted, and before the first keyframe.
   kDelivering,
-  kVenue,  // The publisher's heartbeats arrive, and announce no packet.
-  kNetwork,
+  kVenue,     // The publisher's heartbeats arrive, and announce no packet.
+  kNetwork,   // A link to an edge works, or the network has suspended the subscription.
   kLastMile,  // No edge has a working link to the subscriber.
   kHost,
   kOutput,
   kBetweenEpochs,  // No publisher was heard, and the subscriber knows of no packet that it has missed.
+  kKeyframeWait,   // The packets arrive again after a gap, and the first release needs a keyframe.
 };
 
 // An interval with one state and one edge. The spans of a subscription are consecutive.
@@ -42,12 +44,16 @@ struct DeliverySpan {
   uint64_t gap_packets = 0;
   // The first of those was due this long before `start`: a blackout's packets are counted only when it ends.
   Duration gap_lead{};
-  // Of the release at `start`, if the span is a gap and has no later release of that epoch.
-  std::optional<StreamPosition> position{};
+  // The rest is set only in a gap.
+  std::optional<SpanAnchor> start_anchor{};  // Unset before the subscription's first packet.
+  std::optional<SpanAnchor> end_anchor{};    // Set if a packet ends the gap.
+  std::string reason{};                      // Of a suspension, or of a loss at an output. In snake_case.
+  bool has_two_failed_edges = false;         // In kLastMile: the links to at least two edges have failed.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets, gap_lead, position);
+    visit(index, state, start, end, edge, released_packets, released_bytes, gap_packets, gap_lead, start_anchor,
+          end_anchor, reason, has_two_failed_edges);
   }
 };
 
@@ -59,12 +65,28 @@ struct DeliveryReport {
   Duration age{};                   // Since the acceptance.
   bool is_final = false;            // The subscription has ended.
   std::vector<DeliverySpan> spans;  // The oldest unacknowledged ones, and last the current one.
+  uint32_t host_id = 0;             // Equal in the processes of one host. Zero if unknown.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(subscription_id, feed, age, is_final, spans);
+    visit(subscription_id, feed, age, is_final, spans, host_id);
   }
 };
+
+// How many of the closed spans from `first` on fit a ReportBatch, beside the current span and names of the maximum
+// length. At least three do.
+template <class Iterator>
+ptrdiff_t count_fitting_spans(Iterator first, Iterator last) {
+  constexpr ptrdiff_t kMaxSpanCount = 6;
+  constexpr size_t kMaxSpanBytes = 800;
+  Buffer encoded;
+  ptrdiff_t count = 0;
+  for (; first != last && count < kMaxSpanCount; ++first, ++count) {
+    MessageWriter{encoded}(*first);
+    if (encoded.size() > kMaxSpanBytes) break;
+  }
+  return count;
+}
 
 // From a gateway through an edge to a subscriber. With an `end_index` of 0 it requests an overdue report.
 struct DeliveryAcknowledgement {

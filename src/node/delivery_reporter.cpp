@@ -11,6 +11,8 @@ namespace {
 // Gaps that are closer together form one span.
 constexpr Duration kRecoveryTime = 1s;
 constexpr Duration kMinReportInterval = 250ms;
+// From a span's end. It includes kRecoveryTime, and the time in which a gateway lets others copy the span.
+constexpr Duration kAcknowledgementTimeout = 5s;
 // The first keyframe is due this long after the delay.
 constexpr Duration kStartTimeout = 7500ms;
 // A subscription that has neither a release nor the packets that are due lacks them from this age on.
@@ -19,6 +21,12 @@ constexpr Duration kJoinTimeout = 2s;
 constexpr size_t kMaxBacklogReportCount = 48;
 // Without acknowledgements the oldest span is then dropped, and the records show its time as unreported.
 constexpr size_t kMaxClosedSpanCount = 1024;
+// While this many spans are unacknowledged, as beyond the holder's quota of records, a gap's span lasts at least
+// kSummaryDuration, whatever is released in it.
+constexpr size_t kSummarySpanCount = 64;
+constexpr Duration kSummaryDuration = 1min;
+// The subscriber itself suspends a feed for this reason.
+constexpr std::string_view kReceiverSaturatedReason = "receiver_saturated";
 
 // The states in which the subscriber lacks packets without knowing that any were published.
 bool is_reception_fault(DeliveryState state) {
@@ -46,7 +54,11 @@ void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_cu
     supplied_edge_time_ = now;
   }
   const bool is_working = !state.is_down && !state.is_failing && !failure_times_.contains(edge);
-  if (is_working || state.condition == LinkCondition::kOverloaded) working_link_time_ = now;
+  if (is_working || state.condition == LinkCondition::kOverloaded) {
+    working_link_time_ = now;
+  } else {
+    outage_times_[edge] = now;
+  }
   // Another edge contradicts the rejection. A handshake does not: an edge completes it before it rejects.
   if (is_working && state.offer != nullptr && rejection_ && now - rejection_->time > kRecoveryTime) rejection_.reset();
 }
@@ -60,8 +72,14 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   }
   std::erase_if(left_edges_, [&](const auto& entry) { return now - entry.first > get_fault_memory(); });
   std::erase_if(failure_times_, [&](const auto& entry) { return now - entry.second > get_fault_memory(); });
+  // A link that has timed out is no longer noted.
+  std::erase_if(outage_times_,
+                [&](const auto& entry) { return working_link_time_ - entry.second > get_fault_memory(); });
   // A shorter interruption leaves the path healthy.
-  if (now - working_link_time_ > feed_.get_parameters().delay / 5) last_mile_time_ = now;
+  if (now - working_link_time_ > feed_.get_parameters().delay / 5) {
+    last_mile_time_ = now;
+    has_two_failed_edges_ = outage_times_.size() >= 2;
+  }
   expire_holder_faults(now);
   add_output_losses(now);
   if (release_time_ == kLongAgo) detect_first_packet(now);
@@ -105,10 +123,12 @@ void DeliveryReporter::discard_spans_after_rejection() {
 
 std::vector<Buffer> DeliveryReporter::take_backlog() {
   std::vector<Buffer> messages;
-  while (closed_.size() > kMaxClosedSpansPerReport && messages.size() < kMaxBacklogReportCount) {
+  while (messages.size() < kMaxBacklogReportCount) {
+    const ptrdiff_t count = count_fitting_spans(closed_.begin(), closed_.end());
+    if (count == std::ssize(closed_)) break;
     messages.push_back(encode_report(false));
     // Nothing repeats them, so each span is in two messages.
-    closed_.erase(closed_.begin(), closed_.begin() + kMaxClosedSpansPerReport / 2);
+    closed_.erase(closed_.begin(), closed_.begin() + count / 2);
   }
   return messages;
 }
@@ -118,26 +138,30 @@ void DeliveryReporter::complete_last_span() {
   // The signal may have been lost since the last poll.
   if (!has_signal_ && current_.state == DeliveryState::kDelivering && end_time_ == kNever)
     enter_gap(event_time_, find_cause(event_time_), 0);
-  if (has_pending_releases_ && current_.state != DeliveryState::kDelivering)
-    start_span(first_pending_time_, DeliveryState::kDelivering);
+  if (first_pending_release_ && current_.state != DeliveryState::kDelivering)
+    close_gap(*first_pending_release_, DeliveryState::kDelivering);
   add_pending_releases();
   current_.end = event_time_ - acceptance_time_;
 }
 
-std::optional<UnsentReport> DeliveryReporter::create_unsent_report(Instant now, WallTime wall_time) {
+std::optional<UnsentReport> DeliveryReporter::create_unsent_report(Instant now, WallTime wall_time) const {
   if (acceptance_time_ == kNever) return std::nullopt;
-  complete_last_span();
-  DeliveryReport report{subscription_id_, feed_.get_name(), current_.end, true, closed_};
-  report.spans.push_back(current_);
+  DeliveryReporter ended = *this;
+  ended.complete_last_span();
+  DeliveryReport report{subscription_id_, feed_.get_name(), ended.current_.end, true, std::move(ended.closed_)};
+  report.spans.push_back(ended.current_);
   return UnsentReport{std::move(report), wall_time - (now - event_time_)};
+}
+
+bool DeliveryReporter::has_overdue_spans() const {
+  return !closed_.empty() && event_time_ - acceptance_time_ - closed_.front().end > kAcknowledgementTimeout;
 }
 
 std::optional<Buffer> DeliveryReporter::finish() {
   if (acceptance_time_ == kNever) return std::nullopt;
   complete_last_span();
   // The newest spans are the ones that have not been sent yet.
-  if (closed_.size() > kMaxClosedSpansPerReport)
-    closed_.erase(closed_.begin(), closed_.end() - kMaxClosedSpansPerReport);
+  closed_.erase(closed_.begin(), closed_.end() - count_fitting_spans(closed_.rbegin(), closed_.rend()));
   return encode_report(true);
 }
 
@@ -147,7 +171,8 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
     event_time_ = now;
     detect_first_packet(deadline);
     first_release_index_ = current_.index;
-  } else if (is_reception_fault(current_.state) && current_.gap_packets == 0 && current_.index > first_release_index_) {
+  } else if (is_reception_fault(current_.state) && current_.gap_packets == 0 && current_.index > first_release_index_ &&
+             current_.reason.empty()) {
     // Gaps precede the next release. Within an epoch their absence proves that nothing was published. Between epochs it
     // does not, because the relays may have forgotten one.
     if (!has_epoch_changed_) {
@@ -157,19 +182,20 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
     }
   }
   has_epoch_changed_ = false;
-  if (!std::exchange(has_pending_releases_, true)) first_pending_time_ = now;
+  const PacketHeader& first = packets.front()->get_header();
+  const PacketHeader& last = packets.back()->get_header();
+  if (!first_pending_release_) first_pending_release_ = {now, {{first.epoch, first.sequence}, first.timestamp}};
+  last_mark_ = {now, {{last.epoch, last.sequence + 1}, last.timestamp}};
   released_packets_ += packets.size();
   for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
   event_time_ = release_time_ = counted_slot_ = now;
-  release_position_ = {packets.back()->get_header().epoch, packets.back()->get_header().sequence + 1};
-  if (current_.position && current_.position->epoch == release_position_.epoch) current_.position.reset();
   listener_.on_release(now, deadline, packets, key);
 }
 
 void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   event_time_ = now;
   const bool had_arrived = std::exchange(unattributed_late_count_, 0) >= range.get_size();
-  enter_gap(now, had_arrived ? DeliveryState::kHost : find_cause(now), range.get_size());
+  enter_gap(now, had_arrived ? Cause{DeliveryState::kHost} : find_cause(now), range.get_size());
   if (counted_slot_ != kNever && !had_arrived)
     current_.gap_lead = std::max(current_.gap_lead, acceptance_time_ + current_.start - counted_slot_);
   counted_slot_ = now;
@@ -181,7 +207,7 @@ void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
 void DeliveryReporter::on_epoch_changed(Instant now, EpochId epoch) {
   has_epoch_changed_ = true;
   const std::optional<EpochSummary> previous = feed_.find_summary(std::exchange(gap_epoch_, {}));
-  if (previous && is_reception_fault(current_.state) && current_.gap_packets > 0 && !has_pending_releases_) {
+  if (previous && is_reception_fault(current_.state) && current_.gap_packets > 0 && !first_pending_release_) {
     counted_slot_ = std::clamp(previous->last_slot, std::min(release_time_, now), now);
     const std::string edge = current_.edge;
     start_span(counted_slot_, current_.state);
@@ -207,13 +233,12 @@ void DeliveryReporter::on_source_changed(Instant now, bool is_silent) {
 }
 
 void DeliveryReporter::on_suspended(Instant now, const std::string& reason) {
-  is_suspended_ = true;
-  is_over_limit_ = reason == get_reason_name(Denial::kSubscriptionLimit);
+  suspension_reason_ = reason.substr(0, kMaxReasonBytes);
   listener_.on_suspended(now, reason);
 }
 
 void DeliveryReporter::on_resumed(Instant now) {
-  is_suspended_ = is_over_limit_ = false;
+  suspension_reason_.reset();
   listener_.on_resumed(now);
 }
 
@@ -226,25 +251,32 @@ bool DeliveryReporter::is_feed_complete(Instant now) const {
 // A packet is missed up to one delay after the fault.
 Duration DeliveryReporter::get_fault_memory() const { return feed_.get_parameters().delay + kRecoveryTime; }
 
-// The network is at fault unless there is evidence to the contrary.
-DeliveryState DeliveryReporter::find_cause(Instant now) const {
+// The gateways confirm kNetwork by the edges' own reports.
+DeliveryReporter::Cause DeliveryReporter::find_cause(Instant now) const {
   const Duration memory = get_fault_memory();
-  // The holder has started another subscription during an outage, whose cause therefore lasts.
-  if (is_over_limit_) return is_reception_fault(current_.state) ? current_.state : DeliveryState::kHost;
-  if (now - stall_time_ < memory) return DeliveryState::kHost;
-  if (is_suspended_) return DeliveryState::kNetwork;
+  const bool has_stalled = now - stall_time_ < memory;
+  if (suspension_reason_) {
+    const std::string& reason = *suspension_reason_;
+    // The holder has started another subscription during an outage, whose cause therefore lasts.
+    if (reason == get_reason_name(Denial::kSubscriptionLimit))
+      return {is_reception_fault(current_.state) ? current_.state : DeliveryState::kHost, reason};
+    if (reason != kReceiverSaturatedReason) return {DeliveryState::kNetwork, reason};
+    return {has_stalled ? DeliveryState::kHost : DeliveryState::kLastMile, reason};
+  }
+  if (has_stalled) return {DeliveryState::kHost};
   // Between its failures a narrow link looks sound. Its gap keeps that cause for as long as an edge has the feed.
   const bool is_continued = current_.state == DeliveryState::kLastMile && now - supplied_edge_time_ < kRecoveryTime;
-  return is_continued || now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork;
+  return {is_continued || now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork};
 }
 
 void DeliveryReporter::add_output_losses(Instant now) {
   const OutputLosses losses = listener_.get_output_losses();
-  const auto add_increase = [&](uint64_t total, uint64_t& counted, DeliveryState cause) {
+  const auto add_increase = [&](uint64_t total, uint64_t& counted, Cause cause) {
     if (total > counted) enter_gap(now, cause, total - std::exchange(counted, total));
   };
-  add_increase(losses.late_packets, counted_losses_.late_packets, DeliveryState::kHost);
-  add_increase(losses.blocked_packets, counted_losses_.blocked_packets, DeliveryState::kOutput);
+  add_increase(losses.late_packets, counted_losses_.late_packets, {DeliveryState::kHost});
+  add_increase(losses.blocked_packets, counted_losses_.blocked_packets, {DeliveryState::kOutput});
+  add_increase(losses.unread_packets, counted_losses_.unread_packets, {DeliveryState::kOutput, "no_receiver"});
 }
 
 // A fault of the holder that begins and ends while no edge has the feed explains no later loss.
@@ -261,52 +293,69 @@ void DeliveryReporter::detect_first_packet(Instant now) {
   if (const Epoch* epoch = feed_.find_newest_epoch(); epoch != nullptr && epoch->get_id() != started_epoch_) {
     if (const Packet* packet = epoch->get_ring().find(epoch->get_info().first_sequence)) {
       started_epoch_ = epoch->get_id();
-      first_packet_slot_ = epoch->get_slot(*packet);
+      const PacketHeader& header = packet->get_header();
+      first_packet_ = {epoch->get_slot(*packet), {{header.epoch, header.sequence}, header.timestamp}};
     }
   }
-  if (now < first_packet_slot_) return;
-  const Instant slot = std::exchange(first_packet_slot_, kNever);
-  if (current_.state == DeliveryState::kStarting || is_suspended_) return;
+  if (!first_packet_ || now < first_packet_->time) return;
+  last_mark_ = std::exchange(first_packet_, std::nullopt);
+  if (current_.state == DeliveryState::kStarting || suspension_reason_) return;
   if (current_.state == DeliveryState::kNetwork) current_.state = DeliveryState::kBetweenEpochs;
-  start_span(std::min(slot, event_time_), DeliveryState::kStarting);
+  close_gap({std::min(last_mark_->time, event_time_), last_mark_->anchor}, DeliveryState::kStarting);
   keyframe_deadline_ = now + kStartTimeout;
 }
 
 void DeliveryReporter::update_state(Instant now) {
   const bool is_starting = release_time_ == kLongAgo;
   const bool lacks_feed = is_starting && now - acceptance_time_ > kJoinTimeout && !is_feed_complete(now);
-  if (!has_signal_ || is_suspended_ || lacks_feed) {
+  if (!has_signal_ || suspension_reason_ || lacks_feed) {
     enter_gap(now, find_cause(now), 0);
-    // The wait for a keyframe after an outage is a part of that outage.
     keyframe_deadline_ = std::max(keyframe_deadline_, now + kStartTimeout);
   } else if (is_source_silent_ || (is_starting && now > keyframe_deadline_)) {
-    enter_gap(now, is_feed_complete(now) ? DeliveryState::kVenue : find_cause(now), 0);
-  } else if (current_.state != DeliveryState::kDelivering && has_pending_releases_) {
-    if (current_.state == DeliveryState::kStarting || now - first_pending_time_ >= kRecoveryTime)
-      start_span(first_pending_time_, DeliveryState::kDelivering);
+    const Cause venue{DeliveryState::kVenue, is_source_silent_ ? "" : "no_keyframe"};
+    enter_gap(now, is_feed_complete(now) ? venue : find_cause(now), 0);
+  } else if (current_.state != DeliveryState::kDelivering && first_pending_release_) {
+    if (current_.state == DeliveryState::kStarting || current_.state == DeliveryState::kBetweenEpochs ||
+        (now - first_pending_release_->time >= kRecoveryTime && !is_summarizing(now))) {
+      close_gap(*first_pending_release_, DeliveryState::kDelivering);
+    }
     return;
+  } else if (is_starting && is_reception_fault(current_.state) && !first_packet_ && is_feed_complete(now)) {
+    start_span(now, DeliveryState::kKeyframeWait);
   }
   add_pending_releases();
   // A gap keeps the edge at which it began, until none of its packets were due from there. It may be a wait for a feed
   // that is off air, whose edge must be the current one when a fault begins.
-  const bool has_outlasted_edge = current_.state == DeliveryState::kNetwork && left_edges_.empty() && !is_suspended_;
+  const bool has_outlasted_edge =
+      current_.state == DeliveryState::kNetwork && left_edges_.empty() && !suspension_reason_;
   const bool has_moved = (current_.state <= DeliveryState::kVenue || has_outlasted_edge) && current_.edge != edge_;
   if (has_moved || now - acceptance_time_ - current_.start >= kMaxSpanDuration) start_span(now, current_.state);
 }
 
-void DeliveryReporter::enter_gap(Instant now, DeliveryState cause, uint64_t packet_count) {
+bool DeliveryReporter::is_summarizing(Instant now) const {
+  return closed_.size() >= kSummarySpanCount && current_.state > DeliveryState::kDelivering &&
+         now - acceptance_time_ - current_.start < kSummaryDuration;
+}
+
+void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count) {
   if (acceptance_time_ == kNever) return;
-  const bool was_releasing = current_.state == DeliveryState::kDelivering || has_pending_releases_;
-  add_pending_releases();
-  if (current_.state != cause) {
+  if ((current_.state != cause.state || current_.reason != cause.reason) && !is_summarizing(now)) {
     // The packets were due from the edge of one delay ago, whichever the subscriber has tried since.
-    const bool is_link_fault = cause == DeliveryState::kNetwork || cause == DeliveryState::kLastMile;
+    const bool is_link_fault = cause.state == DeliveryState::kNetwork || cause.state == DeliveryState::kLastMile;
     const bool was_link_fault = current_.state == DeliveryState::kNetwork || current_.state == DeliveryState::kLastMile;
     const std::string edge = was_link_fault ? current_.edge : left_edges_.empty() ? edge_ : left_edges_.front().second;
-    start_span(was_releasing ? release_time_ : now, cause);
+    if (current_.state > DeliveryState::kDelivering && first_pending_release_) {
+      close_gap(*first_pending_release_, cause.state);
+    } else {
+      const bool was_releasing = current_.state == DeliveryState::kDelivering || first_pending_release_;
+      add_pending_releases();
+      start_span(was_releasing ? release_time_ : now, cause.state);
+    }
     if (is_link_fault) current_.edge = edge;
-    if (was_releasing) current_.position = release_position_;
+    current_.reason = cause.reason;
   }
+  add_pending_releases();
+  current_.has_two_failed_edges |= current_.state == DeliveryState::kLastMile && has_two_failed_edges_;
   current_.gap_packets += packet_count;
 }
 
@@ -317,12 +366,26 @@ void DeliveryReporter::start_span(Instant time, DeliveryState state) {
   closed_packets_ += current_.released_packets;
   closed_bytes_ += current_.released_bytes;
   current_ = {.index = current_.index + 1, .state = state, .start = current_.end, .edge = edge_};
+  if (state == closed_.back().state) {
+    current_.reason = closed_.back().reason;
+    current_.has_two_failed_edges = closed_.back().has_two_failed_edges;
+  }
+  if (last_mark_ && state > DeliveryState::kDelivering) {
+    current_.start_anchor = last_mark_->anchor;
+    current_.start_anchor->timestamp += acceptance_time_ + current_.start - last_mark_->time;
+  }
   has_news_ = true;
+}
+
+// The packet of `mark` ends the current span.
+void DeliveryReporter::close_gap(const Mark& mark, DeliveryState state) {
+  if (current_.state != DeliveryState::kStarting) current_.end_anchor = mark.anchor;
+  start_span(mark.time, state);
 }
 
 // What an output gives up after its span has closed is deducted from the following spans.
 void DeliveryReporter::add_pending_releases() {
-  has_pending_releases_ = false;
+  first_pending_release_.reset();
   const OutputLosses losses = listener_.get_output_losses();
   current_.released_packets =
       released_packets_ - std::min(released_packets_, closed_packets_ + losses.unwritten_packets);
@@ -334,9 +397,14 @@ Buffer DeliveryReporter::encode_report(bool is_final) {
   current_.end = std::max(current_.start, std::min(event_time_, end_time_) - acceptance_time_);
   DeliveryReport report{subscription_id_, feed_.get_name(), std::max(current_.end, event_time_ - acceptance_time_),
                         is_final};
-  report.spans.assign(closed_.begin(),
-                      closed_.begin() + static_cast<ptrdiff_t>(std::min(closed_.size(), kMaxClosedSpansPerReport)));
-  report.spans.push_back(current_);
+  report.host_id = listener_.get_host_id();
+  report.spans.assign(closed_.begin(), closed_.begin() + count_fitting_spans(closed_.begin(), closed_.end()));
+  DeliverySpan& span = report.spans.emplace_back(current_);
+  // Unless it goes on, the gap has ended at that release.
+  if (first_pending_release_ && span.state != DeliveryState::kStarting) {
+    span.end = std::max(span.start, first_pending_release_->time - acceptance_time_);
+    span.end_anchor = first_pending_release_->anchor;
+  }
   return encode_message(report);
 }
 

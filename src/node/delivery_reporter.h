@@ -20,11 +20,14 @@ struct OutputLosses {
   // Of the packets of on_release, those that an output has dropped or still queues.
   uint64_t unwritten_packets = 0;
   uint64_t unwritten_bytes = 0;
+  uint64_t unread_packets = 0;  // An output had no receiver for them.
 };
 
 class OutputListener : public SuspensionListener {
  public:
   virtual OutputLosses get_output_losses() const { return {}; }
+  // For DeliveryReport::host_id.
+  virtual uint32_t get_host_id() const { return 0; }
 };
 
 // A filter in front of the subscription's listener. It changes no event.
@@ -51,8 +54,11 @@ class DeliveryReporter final : public SuspensionListener {
   void note_report_sent(Instant now);
   // Call it at a final refusal, before take_backlog.
   void discard_spans_after_rejection();
-  // Returns every unacknowledged span, if the subscription was accepted. Call it at the end, before take_backlog.
-  std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time);
+  // Returns every unacknowledged span as if the subscription ended now, if it was accepted. Call it before
+  // take_backlog.
+  std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time) const;
+  // True if a span has not been acknowledged in the time that working gateways need.
+  bool has_overdue_spans() const;
   // Returns messages with the unacknowledged spans that the result of finish has no room for. Call it before that.
   std::vector<Buffer> take_backlog();
   // Returns the last message, if the subscription was accepted.
@@ -61,6 +67,7 @@ class DeliveryReporter final : public SuspensionListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
+  void on_epoch_join(JoinFlags flags) override { listener_.on_epoch_join(flags); }
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override;
@@ -76,15 +83,27 @@ class DeliveryReporter final : public SuspensionListener {
     uint64_t closed_bytes = 0;
   };
 
+  // An anchor and its moment.
+  struct Mark {
+    Instant time;
+    SpanAnchor anchor;
+  };
+  struct Cause {
+    DeliveryState state = DeliveryState::kNetwork;
+    std::string_view reason{};
+  };
+
   bool is_feed_complete(Instant now) const;
   Duration get_fault_memory() const;
-  DeliveryState find_cause(Instant now) const;
+  Cause find_cause(Instant now) const;
   void add_output_losses(Instant now);
   void expire_holder_faults(Instant now);
   void detect_first_packet(Instant now);
   void update_state(Instant now);
-  void enter_gap(Instant now, DeliveryState cause, uint64_t packet_count);
+  bool is_summarizing(Instant now) const;
+  void enter_gap(Instant now, Cause cause, uint64_t packet_count);
   void start_span(Instant time, DeliveryState state);
+  void close_gap(const Mark& mark, DeliveryState state);
   void add_pending_releases();
   void complete_last_span();
   Buffer encode_report(bool is_final);
@@ -99,19 +118,17 @@ class DeliveryReporter final : public SuspensionListener {
   uint64_t closed_packets_ = 0;
   uint64_t closed_bytes_ = 0;
   // Some releases are in no span yet. After a gap they wait until it is clear that the gap has ended.
-  bool has_pending_releases_ = false;
-  Instant first_pending_time_;
+  std::optional<Mark> first_pending_release_;
+  std::optional<Mark> last_mark_;  // Of the last release, or of an epoch's first packet before that.
   Instant release_time_ = kLongAgo;
-  StreamPosition release_position_;
   uint32_t first_release_index_ = 0;  // Up to that span, missed packets are not reported as gaps.
   Instant counted_slot_ = kNever;     // The packets of earlier slots are released, or counted as missed.
   EpochId gap_epoch_{};               // Of the last gap.
   bool has_epoch_changed_ = false;    // Since the last release.
 
-  // Before the first release: the newest epoch whose first packet has arrived, and that packet's slot while it is
-  // ahead.
+  // Before the first release: the newest epoch whose first packet has arrived, and that packet while its slot is ahead.
   EpochId started_epoch_{};
-  Instant first_packet_slot_ = kNever;
+  std::optional<Mark> first_packet_;
   Instant keyframe_deadline_ = kNever;
 
   Instant acceptance_time_ = kNever;
@@ -123,13 +140,14 @@ class DeliveryReporter final : public SuspensionListener {
   std::string edge_;
   std::vector<std::pair<Instant, std::string>> left_edges_;  // Those whose packets may still be due, oldest first.
   std::map<std::string, Instant> failure_times_;             // When each edge's link last lost what the edge held.
+  std::map<std::string, Instant> outage_times_;              // When each edge's link last did not work.
+  bool has_two_failed_edges_ = false;                        // At last_mile_time_.
   Instant report_time_ = kLongAgo;
   bool has_news_ = true;
 
   bool has_signal_ = true;
   bool is_source_silent_ = false;
-  bool is_suspended_ = false;
-  bool is_over_limit_ = false;            // It is suspended for the subscription limit of its grant.
+  std::optional<std::string> suspension_reason_;
   uint64_t unattributed_late_count_ = 0;  // Calls of on_late_packet since the last gap.
   OutputLosses counted_losses_;
   Instant stall_time_ = kLongAgo;

@@ -74,6 +74,7 @@ class Publisher::State final : public FeedProvider {
     }
     if (standby_) {
       unaired_input_.note_standby_packet(now, input.arrival_time, get_unaired_timeout());
+      request_.activity.standby_input_time = now;
     } else {
       request_.activity.note_packets(input.arrival_time, now);
     }
@@ -135,7 +136,7 @@ class Publisher::State final : public FeedProvider {
   Instant get_drain_time() const {
     const std::optional<Instant>& end_time = request_.activity.end_time;
     return std::max(stamper_.get_last_arrival_time() + stamper_.get_delay(),
-                    is_accepted_ && end_time && !sessions_.empty() && !is_request_acknowledged()
+                    (is_accepted_ || standby_) && end_time && !sessions_.empty() && !is_request_acknowledged()
                         ? *end_time + kEndAcknowledgementTimeout
                         : kLongAgo);
   }
@@ -157,8 +158,6 @@ class Publisher::State final : public FeedProvider {
     // Without further input there is no new epoch, and the old one must not air again.
     request_.is_replaced |= needs_new_epoch_;
     if (!request_.is_replaced) request_.final_packet = stamper_.find_last_packet();
-    if (const std::optional<LastPacket>& last = request_.final_packet; last && !has_input_failed)
-      request_.activity.end_position = StreamPosition{last->position.epoch, last->position.end};
     update_unaired_input(now);
     send_request();
     review_time_ = kLongAgo;
@@ -222,6 +221,7 @@ class Publisher::State final : public FeedProvider {
     request_.previous_epoch = stamper_.get_previous_epoch();
     request_.earlier_epochs = stamper_.list_earlier_epochs();
     request_.cut = stamper_.get_epoch().get_cut();
+    update_activity();
     request_.is_standby = standby_ && !claim_;
     request_.is_claim = claim_.has_value();
     request_.first_packet = stamper_.get_first_packet();
@@ -236,7 +236,16 @@ class Publisher::State final : public FeedProvider {
            std::ranges::none_of(sessions_, is_pending);
   }
 
+  void update_activity() {
+    PublisherActivity& activity = request_.activity;
+    activity.process_id = mix_bits(environment_.seed);
+    if (const std::optional<SpoolHistory>& spool = stamper_.get_publication().spool_history)
+      activity.spool_id = spool->spool_id;
+    if (!standby_) activity.update_segments(feed_, stamper_.get_epoch().get_id());
+  }
+
   void update_progress(Instant now) {
+    update_activity();
     request_.needs_numbering = options_.continues_rtp_sequence && !is_accepted_;
     request_.probes = copy_detector_ ? copy_detector_->get_probes() : std::nullopt;
     request_.loop_status = stamper_.get_loop_status();

@@ -156,6 +156,11 @@ class PublisherGate::Session final : public ConnectionHandler {
         reply.predecessor_loop_status =
             gate_.views_.get_succession(request.feed).get_loop_status(reply.predecessor->position.epoch);
     }
+    if (is_standby && new_request->feed == request.feed) {
+      PublisherActivity activity = new_request->activity;
+      activity.convert_times(new_request->send_time, now);
+      gate_.activities_.record_standby(now, request.feed, activity);
+    }
     if (link || is_standby) {
       reply.parameters = {gate_.config_->delay, gate_.config_->find_feed(request.feed)->bitrate};
       reply.view = gate_.views_.get_view(now, request.feed);

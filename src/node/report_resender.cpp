@@ -24,8 +24,7 @@ std::vector<Buffer> ReportResender::poll(Instant now, WallTime wall_time) {
     const Duration age = unsent.report.age + std::max<Duration>(wall_time - unsent.end_time, 0s);
     DeliveryReport report{unsent.report.subscription_id, unsent.report.feed, age, true};
     // A gateway acknowledges all spans but the last, so the final one is repeated. Its final version wins.
-    report.spans.assign(spans.begin(),
-                        spans.begin() + std::min<ptrdiff_t>(std::ssize(spans), kMaxClosedSpansPerReport));
+    report.spans.assign(spans.begin(), spans.begin() + count_fitting_spans(spans.begin(), spans.end()));
     report.spans.push_back(spans.back());
     messages.push_back(encode_message(report));
   }

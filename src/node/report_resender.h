@@ -7,9 +7,6 @@
 
 namespace feedrelay {
 
-// With names of the maximum length, these and the current span fit a ReportBatch.
-inline constexpr size_t kMaxClosedSpansPerReport = 6;
-
 struct UnsentReport {
   DeliveryReport report;  // A final one, with every unacknowledged span.
   WallTime end_time;      // By the subscriber's clock, when the subscription had the age `report.age`.

@@ -35,9 +35,10 @@ FeedStatus describe_feed(Instant now, const Feed& feed, const RangeScheduler* sc
 // Ascending, so that the maximum over a venue's ingests is the feed's state.
 enum class PublisherState : uint8_t {
   kNone,
-  kLost,     // It fell silent or left, without having ended the feed.
-  kStopped,  // It has ended the feed.
-  kWaiting,  // Its encoder has not started.
+  kStandingBy,  // It does not air. Its activity says only when it had input, and whether it has ended.
+  kLost,        // It fell silent or left, without having ended the feed.
+  kStopped,     // It has ended the feed.
+  kWaiting,     // Its encoder has not started.
   kEncoderSilent,
   kSending,
 };

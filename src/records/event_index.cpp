@@ -43,7 +43,13 @@ std::string_view get_event_name(EventKind kind) {
                               "feed_ended",
                               "region_active",
                               "path_down",
-                              "records_lost"};
+                              "records_lost",
+                              "uplink_impaired",
+                              "standby_lost",
+                              "air_segment",
+                              "publisher_heard",
+                              "feed_removed",
+                              "feed_restored"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -60,7 +66,13 @@ std::string describe_event(const Event& event) {
                                 "",
                                 "",
                                 "{0} is down",
-                                "delivery records of region {0} are lost"};
+                                "delivery records of region {0} are lost",
+                                "the ingests lack packets that the publisher of {0} sends",
+                                "a standby of {0} is lost, and may have input",
+                                "",
+                                "",
+                                "",
+                                ""};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 
@@ -74,11 +86,21 @@ EventIndex::EventIndex(std::span<const Record> records) {
       unreachable_ends_[record.subject] = std::max(unreachable_ends_[record.subject], record.get_end());
     } else if (record.event == EventKind::kFeedEnded && record.position) {
       declared_ends_[{record.subject, record.position->epoch}] = record.position->end;
+    } else if (record.event == EventKind::kAirSegment && record.start_anchor && record.position) {
+      const auto& [first, first_timestamp] = *record.start_anchor;
+      segments_[record.subject].push_back({record.start,
+                                           record.get_end(),
+                                           first.epoch,
+                                           {first.end, record.position->end},
+                                           first_timestamp,
+                                           record.region});
     }
   }
+  for (auto& [feed, segments] : segments_) std::ranges::stable_sort(segments, {}, &Segment::start);
   for (size_t index = 0; index < records.size(); ++index) {
     const Record& record = records[index];
-    if (!record.is_event() || record.event == EventKind::kRegionActive) continue;
+    if (!record.is_event() || record.event == EventKind::kRegionActive || record.event >= EventKind::kAirSegment)
+      continue;
     const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
     const bool is_open = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
     std::vector<Event>& events = events_[{record.event, record.subject}];
@@ -164,6 +186,27 @@ std::set<std::string> EventIndex::list_active_regions(WallTime time, Duration ma
 std::span<const Event> EventIndex::find_events(EventKind kind, const std::string& subject) const {
   const auto found = events_.find({kind, subject});
   return found != events_.end() ? found->second : std::span<const Event>{};
+}
+
+std::span<const Event> EventIndex::find_events(EventKind kind, const std::string& subject, WallTime start,
+                                               WallTime end) const {
+  const std::span<const Event> events = find_events(kind, subject);
+  const auto first = std::ranges::upper_bound(events, start, {}, &Event::end);
+  return {first, std::ranges::lower_bound(first, events.end(), end, {}, &Event::start)};
+}
+
+std::span<const Segment> EventIndex::find_segments(const std::string& feed) const {
+  const auto found = segments_.find(feed);
+  return found != segments_.end() ? found->second : std::span<const Segment>{};
+}
+
+bool EventIndex::was_recording(const std::string& region, WallTime start, WallTime end) const {
+  for (auto activity = activities_.lower_bound(start - 2 * kMaxSpanDuration);
+       activity != activities_.end() && activity->first <= start && start < end; ++activity) {
+    // The end of an open record is that of its last checkpoint.
+    if (activity->second.region == region) start = std::max(start, activity->second.end + kRegionCheckpointInterval);
+  }
+  return start >= end;
 }
 
 std::vector<Event> EventIndex::list_events() const {

@@ -23,6 +23,16 @@ struct Event {
   std::string region{};      // Of the observer.
 };
 
+// Of a record of EventKind::kAirSegment.
+struct Segment {
+  WallTime start;
+  WallTime end;
+  EpochId epoch{};
+  SequenceRange range;
+  WallTime first_timestamp;
+  std::string region;  // Of the venue.
+};
+
 // In snake_case.
 std::string_view get_event_name(EventKind kind);
 std::string describe_event(const Event& event);
@@ -34,6 +44,12 @@ class EventIndex {
 
   // By start, and disjoint.
   std::span<const Event> find_events(EventKind kind, const std::string& subject) const;
+  // Those that overlap the time from `start` to `end`.
+  std::span<const Event> find_events(EventKind kind, const std::string& subject, WallTime start, WallTime end) const;
+  // By start.
+  std::span<const Segment> find_segments(const std::string& feed) const;
+  // True if `region` had a leader from `start` to `end`.
+  bool was_recording(const std::string& region, WallTime start, WallTime end) const;
   // By start.
   std::vector<Event> list_events() const;
   // True if a publisher has ended `feed` at a later packet of the epoch of `position`.
@@ -67,6 +83,7 @@ class EventIndex {
   std::map<std::string, WallTime> activity_ends_;
   std::map<std::string, WallTime> unreachable_ends_;
   std::map<std::pair<EventKind, std::string>, std::vector<Event>> events_;
+  std::map<std::string, std::vector<Segment>> segments_;  // By feed.
   // By the observer's region and the unreachable one; then by start, and disjoint.
   std::map<std::pair<std::string, std::string>, std::vector<Event>> region_events_;
 };

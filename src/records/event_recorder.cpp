@@ -104,7 +104,7 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
   find_node_conditions(time, config, conditions);
   record_edge_interruptions(time, config);
   paths_.review(time.now, config, region_, links);
-  feeds_.mark_configured_feeds(config);
+  feeds_.review_config(time, config);
   if (!is_leader) return;
   for (const auto& [path, start] : paths_.list_failed_paths(time.now))
     conditions[{EventKind::kPathDown, path}] = time.to_wall_time(start);
@@ -129,6 +129,8 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
       feeds_.review(time, config, config_times_, listen_time_, get_short_timeout(time.now));
   for (const auto& [feed, condition] : feed_conditions) {
     if (condition.kind != EventKind::kNone) conditions[{condition.kind, feed}] = condition.start;
+    if (condition.backlog_time) conditions[{EventKind::kUplinkImpaired, feed}] = *condition.backlog_time;
+    if (condition.standby_loss_time) conditions[{EventKind::kStandbyLost, feed}] = *condition.standby_loss_time;
   }
   // Another node may hold a later version. This one is no longer than that, and so cannot replace it.
   for (Record& record : inherited_events) {
@@ -210,8 +212,10 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
   };
   std::map<std::string_view, Edge> edges;
   for (const auto& [series, record] : ledger_.get_current_records()) {
-    if (record->state != DeliveryState::kLastMile || record->status != RecordStatus::kOpen || record->region != region_)
+    if (record->state != DeliveryState::kLastMile || record->status != RecordStatus::kOpen ||
+        record->region != region_ || !record->reason.empty()) {
       continue;
+    }
     ++edges[record->node].failing_count;
     edges[record->node].failing_clients.insert(series.client);
   }

@@ -34,4 +34,14 @@ void EventWriter::extend_event(Record& record, WallTime end, bool has_ended, Dur
     ledger_.publish(record.get_key());
 }
 
+void EventWriter::write_version(const Record& record) {
+  const Record* held = ledger_.find_record(record.get_key());
+  if (held != nullptr && held->reason == record.reason && record.status == RecordStatus::kOpen &&
+      held->duration / kMaxCheckpointInterval == record.duration / kMaxCheckpointInterval) {
+    ledger_.update(record);
+  } else {
+    ledger_.merge(record);
+  }
+}
+
 }  // namespace feedrelay

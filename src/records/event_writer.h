@@ -19,6 +19,9 @@ class EventWriter {
   // `record` is open and this gateway's own, and becomes the last part of its event.
   void extend_event(Record& record, WallTime end, bool has_ended,
                     Duration checkpoint_interval = kMaxCheckpointInterval);
+  // For a record whose key other gateways derive too. A version that has only grown longer is published once per
+  // kMaxCheckpointInterval.
+  void write_version(const Record& record);
 
  private:
   Ledger& ledger_;

@@ -17,6 +17,26 @@ SeriesKey get_declaration_series(const std::string& feed, const PublisherActivit
   return {"", mix_bits(activity.run_id ^ hash_text(feed))};
 }
 
+// The publisher has had no packet since then, as far as any ingest knows.
+WallTime find_last_packet_time(const ClockReading& time, const std::vector<FeedInput>& inputs) {
+  std::optional<Instant> last_time;
+  for (const FeedInput& input : inputs) last_time = std::max(last_time, input.activity.last_packet_time);
+  return last_time ? time.to_wall_time(*last_time) : time.wall_time;
+}
+
+// The time of the oldest packet that every ingest which pulls the feed is about to miss, while its publisher sends.
+std::optional<WallTime> find_backlog_time(const ClockReading& time, const std::vector<FeedInput>& inputs) {
+  std::optional<Instant> start;
+  for (const FeedInput& input : inputs) {
+    const PublisherActivity& activity = input.activity;
+    if (input.backlog == 0s) return std::nullopt;
+    if (!input.backlog || activity.end_time || activity.last_packet_time < time.now - kEncoderTimeout) continue;
+    const Instant missing_time = time.now - std::min(*input.backlog, kMaxSilence);
+    if (activity.first_packet_time < missing_time) start = std::max(start.value_or(kLongAgo), missing_time);
+  }
+  return start ? std::optional(time.to_wall_time(*start)) : std::nullopt;
+}
+
 }  // namespace
 
 // Files of release 0.2.0 have neither on-air records nor declarations.
@@ -35,9 +55,10 @@ void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   Ingest& ingest = ingests_[message.ingest];
   ingest.heard_time = now;
   std::erase_if(ingest.inputs, [&](const auto& entry) { return now - entry.second.heard_time > kNodeTimeout; });
-  for (FeedInput input : message.inputs) {
+  for (FeedInput input : message.entries) {
     input.activity.convert_times(message.send_time, now);
-    ingest.inputs[{input.feed_hash, input.activity.run_id}] = {input, now};
+    const bool is_standby = input.state == PublisherState::kStandingBy;
+    ingest.inputs[{input.feed_hash, is_standby ? input.activity.process_id : input.activity.run_id}] = {input, now};
   }
   if (!message.feed_names) return;
   for (const std::string& name : *message.feed_names)
@@ -45,25 +66,73 @@ void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   std::erase_if(ingest.feeds, [&](const auto& entry) { return now - entry.second.heard_time > kFeedNameTimeout; });
 }
 
-void FeedRecorder::mark_configured_feeds(const NetworkConfig& config) {
-  for (auto& [ingest_name, ingest] : ingests_) {
-    for (auto& [name, announced] : ingest.feeds)
-      announced.was_configured = announced.was_configured || config.find_feed(name) != nullptr;
+void FeedRecorder::write_moment(EventKind kind, const std::string& feed, WallTime time) {
+  Record record = writer_.create_event(kind, feed, time);
+  writer_.extend_event(record, time, true);
+  note_record(record);
+}
+
+void FeedRecorder::review_config(const ClockReading& time, const NetworkConfig& config) {
+  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    note_record(record);
+    return true;
+  });
+  applied_change_ = ledger_.get_last_change();
+  // A gateway that starts with an old configuration restores nothing.
+  const bool has_started = std::exchange(has_reviewed_config_, true);
+  for (const FeedConfig& feed : config.feeds) {
+    if (configured_feeds_.insert(feed.name).second && has_started && histories_[feed.name].is_removed())
+      write_moment(EventKind::kFeedRestored, feed.name, time.wall_time);
   }
+  if (configured_feeds_.size() == config.feeds.size()) return;
+  std::erase_if(configured_feeds_, [&](const std::string& feed) {
+    if (config.find_feed(feed) != nullptr) return false;
+    if (!histories_[feed].is_removed()) write_moment(EventKind::kFeedRemoved, feed, time.wall_time);
+    return true;
+  });
 }
 
 void FeedRecorder::note_record(const Record& record) {
-  if (!record.is_feed_event() && record.event != EventKind::kOnAir && record.event != EventKind::kFeedEnded) return;
+  if (record.event == EventKind::kPublisherHeard) return roster_.note_record(record);
+  WallTime History::*field = record.is_feed_event() ? &History::failure_end : nullptr;
+  if (record.event == EventKind::kOffAir) field = &History::off_air_end;
+  if (record.event == EventKind::kOnAir) field = &History::on_air_end;
+  if (record.event == EventKind::kFeedEnded) field = &History::declaration_time;
+  if (record.event == EventKind::kFeedRemoved) field = &History::removal_time;
+  if (record.event == EventKind::kFeedRestored) field = &History::restoration_time;
+  if (field == nullptr) return;
   History& history = histories_[record.subject];
-  WallTime& end = record.event == EventKind::kOnAir       ? history.on_air_end
-                  : record.event == EventKind::kFeedEnded ? history.declaration_time
-                  : record.event == EventKind::kOffAir    ? history.off_air_end
-                                                          : history.failure_end;
-  if (record.event == EventKind::kOffAir && record.get_end() >= end)
+  if (record.event == EventKind::kOffAir && record.get_end() >= history.off_air_end)
     history.has_off_air_ended = record.status == RecordStatus::kFinal;
-  if (&end == &history.failure_end && record.get_end() >= end)
-    history.has_failure_ended = record.status == RecordStatus::kFinal;
-  end = std::max(end, record.get_end());
+  history.*field = std::max(history.*field, record.get_end());
+}
+
+// Every gateway derives the same key. An abandoned record, unlike a final one, can be continued after an outage.
+void FeedRecorder::record_segments(const ClockReading& time, const std::string& feed, const FeedInput& input) {
+  for (const AirSegment& segment : input.activity.segments) {
+    if (time.now - segment.first_time > kMaxActivityAge) continue;
+    Record record = writer_.create_event(EventKind::kAirSegment, feed, time.to_wall_time(segment.first_time));
+    record.series.id = mix_bits(mix_bits(static_cast<uint64_t>(segment.epoch)) + segment.range.begin);
+    if (const Record* held = ledger_.find_record(record.get_key())) record.start = held->start;
+    const bool is_growing = &segment == &input.activity.segments.back() && input.state == PublisherState::kSending &&
+                            !input.activity.end_time;
+    record.status = is_growing ? RecordStatus::kOpen : RecordStatus::kAbandoned;
+    record.duration = segment.duration;
+    record.start_anchor = {{segment.epoch, segment.range.begin}, segment.first_timestamp};
+    record.position = {segment.epoch, segment.range.end};
+    writer_.write_version(record);
+  }
+}
+
+// A standby cannot tell whether it is the last publisher, so its exit ends a lost feed only through the roster.
+void FeedRecorder::record_last_exit(const std::string& feed) {
+  History& history = histories_[feed];
+  if (history.is_off_air()) return;
+  const std::optional<WallTime> end_time = roster_.find_last_end(feed, history.declaration_time);
+  if (!end_time || *end_time + kTimeTolerance < history.on_air_end) return;
+  if (history.on_air_record) writer_.extend_event(*history.on_air_record, history.on_air_record->get_end(), true);
+  history.on_air_record.reset();
+  write_moment(EventKind::kFeedEnded, feed, std::max({*end_time, history.on_air_end}));
 }
 
 void FeedRecorder::record_packets(const ClockReading& time, const std::string& feed,
@@ -126,7 +195,6 @@ void FeedRecorder::record_end(const ClockReading& time, const std::string& feed,
   }
   Record declaration = writer_.create_event(EventKind::kFeedEnded, feed, end_time);
   declaration.series = get_declaration_series(feed, activity);
-  declaration.position = activity.end_position;
   writer_.extend_event(declaration, end_time, true);
   note_record(declaration);
 }
@@ -139,6 +207,7 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
   std::ranges::stable_sort(inputs, {},
                            [](const FeedInput& input) { return input.activity.first_packet_time.value_or(kNever); });
   for (const FeedInput& input : inputs) {
+    record_segments(time, feed, input);
     if (has_ended(input)) continue;
     record_packets(time, feed, input.activity);
     if (input.state == PublisherState::kStopped && input.activity.end_time) record_end(time, feed, input.activity);
@@ -157,7 +226,7 @@ std::map<std::string, FeedRecorder::RecordedFeed> FeedRecorder::collect_feeds(co
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kIngest || node.region != region_) continue;
     for (const auto& [name, announced] : ingests_[node.name].feeds) {
-      if (!announced.was_configured)
+      if (!histories_[name].is_removed())
         feeds.try_emplace(name, RecordedFeed{{name, node.venue}, announced.first_heard_time});
     }
   }
@@ -181,11 +250,6 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
                                                                     const ConfigTimes& config_times,
                                                                     Instant listen_time, Duration venue_timeout) {
   if (time.now - std::exchange(review_time_, time.now) > kTimeTolerance) first_review_time_ = time.now;
-  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
-    note_record(record);
-    return true;
-  });
-  applied_change_ = ledger_.get_last_change();
   for (const auto& [series, record] : ledger_.get_current_records()) {
     if (!record->is_event()) break;
     note_record(*record);
@@ -215,26 +279,36 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     if (time.now - venue->second > venue_timeout) unreachable_times_[feed.venue] = time.now;
     const uint32_t feed_hash = hash_feed_name(feed.name);
     std::vector<FeedInput>& feed_inputs = inputs[{feed.venue, feed_hash}];
+    for (const std::vector<FeedInput>* heard_inputs : {&feed_inputs, &archive_inputs[feed_hash]}) {
+      for (const FeedInput& input : *heard_inputs) roster_.record_input(time, name, input);
+    }
+    std::erase_if(feed_inputs, [](const FeedInput& input) { return input.state == PublisherState::kStandingBy; });
+    const std::optional<WallTime> backlog_time = find_backlog_time(time, feed_inputs);
     // A publisher that reaches only the archives neither starts nor ends a feed that another one airs.
     const auto is_on_air = [](const FeedInput& input) { return input.state >= PublisherState::kEncoderSilent; };
     Instant& publisher_time = histories_[feed.name].publisher_time;
     if (std::ranges::any_of(feed_inputs, is_on_air)) publisher_time = time.now;
-    // A restart loses AnnouncedFeed::was_configured.
-    if (publisher_time == kLongAgo && histories_[name].was_removed() && config.find_feed(name) == nullptr) continue;
     std::ranges::copy_if(archive_inputs[feed_hash], std::back_inserter(feed_inputs), [&](const FeedInput& input) {
       return std::max(input.activity.last_packet_time, input.activity.end_time) > publisher_time;
     });
     record_unheard_start(time, feed, feed_inputs, config.delay);
     const PublisherState state = record_inputs(time, feed.name, feed_inputs);
+    if (state < PublisherState::kWaiting) record_last_exit(feed.name);
     const History& history = histories_[feed.name];
     const Instant feed_time = std::max(listen_time, recorded.config_time);
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
       const WallTime known_end = history.get_break_end();
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
+      if (time.now - listen_time > kNodeTimeout)
+        conditions[feed.name].standby_loss_time = roster_.find_lost_standby(name, time.wall_time);
     } else if (time.now - venue->second <= venue_timeout) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
-      conditions[feed.name] = {state == PublisherState::kSending ? EventKind::kNone : failure, time.wall_time};
+      const WallTime failure_start = std::max(
+          {find_last_packet_time(time, feed_inputs), history.on_air_end, history.failure_end, history.off_air_end});
+      conditions[feed.name] = {.kind = state == PublisherState::kSending ? EventKind::kNone : failure,
+                               .start = std::min(failure_start, time.wall_time),
+                               .backlog_time = backlog_time};
     } else if (const Instant start = std::max(feed_time, ingest_times.at(feed.venue));
                time.now - start > kNodeTimeout) {
       const WallTime silence_start = time.to_wall_time(std::max(venue->second, start));

@@ -104,12 +104,16 @@ std::vector<Record> Ledger::select_records(const RecordQuery& query, const std::
   return records;
 }
 
+void Ledger::visit_events(const std::function<void(const Record& record)>& visit) const {
+  for (auto entry = entries_.begin(); entry != entries_.end() && entry->second.record->is_event(); ++entry)
+    visit(*entry->second.record);
+}
+
 std::vector<Record> Ledger::select_events(WallTime time) const {
   std::vector<Record> events;
-  for (const auto& [key, entry] : entries_) {
-    if (!entry.record->is_event()) break;
-    if (entry.record->status == RecordStatus::kOpen || entry.record->get_end() > time) events.push_back(*entry.record);
-  }
+  visit_events([&](const Record& record) {
+    if (record.status == RecordStatus::kOpen || record.get_end() > time) events.push_back(record);
+  });
   return events;
 }
 

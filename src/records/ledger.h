@@ -38,6 +38,7 @@ class Ledger {
   // In the order of their keys: the first `max_count` after `previous_key`.
   std::vector<Record> select_records(const RecordQuery& query, const std::optional<RecordKey>& previous_key = {},
                                      size_t max_count = SIZE_MAX) const;
+  void visit_events(const std::function<void(const Record& record)>& visit) const;
   // The events that are open, or ended after `time`.
   std::vector<Record> select_events(WallTime time) const;
 

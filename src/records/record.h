@@ -38,10 +38,18 @@ enum class EventKind : uint8_t {
   kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
   kPathDown,      // No evidence. One path is down while another between the same ends, or to another gateway, works.
   kRecordsLost,   // No evidence. A gateway has evicted records of this region and time before an archive had them.
+  // Of a feed, and no evidence.
+  kUplinkImpaired,  // Its publisher sends, and the ingests lack packets at their slots.
+  kStandbyLost,     // It is off air, unless a standby that no node hears has input.
+  // Evidence about a feed.
+  kAirSegment,      // An AirSegment. `start_anchor` is its first packet, and `position` its end.
+  kPublisherHeard,  // Up to its end. It is abandoned if the publisher had ended by then.
+  kFeedRemoved,     // The moment at which a gateway's configuration lost the feed,
+  kFeedRestored,    // and at which it regained it.
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
-  return EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive;
+  return (EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive) || kind >= EventKind::kAirSegment;
 }
 
 // The values are stored.
@@ -84,8 +92,18 @@ struct Record {
   uint64_t gap_packets = 0;
   std::optional<CertificateSummary>
       certificate{};  // Of a subscription's last report, unless the record is closed or final.
-  // DeliverySpan::position, or the PublisherActivity::end_position of an EventKind::kFeedEnded.
+  // The end of an EventKind::kAirSegment. In legacy records: of the release before a gap, or of an
+  // EventKind::kFeedEnded.
   std::optional<StreamPosition> position{};
+  // As in DeliverySpan.
+  std::optional<SpanAnchor> start_anchor{};
+  std::optional<SpanAnchor> end_anchor{};
+  std::string reason{};
+  // Of a silent subscription whose holder has another one of the feed: how long it was silent before that.
+  std::optional<Duration> uncovered_silence{};
+  // An edge has reported a shortage in a kNetwork span, or the links to two edges have failed in a kLastMile span.
+  bool is_confirmed = false;
+  bool is_legacy = false;  // Stored by a release that did not have the fields from `start_anchor` on.
 
   RecordKey get_key() const { return {series, index}; }
   WallTime get_end() const { return start + duration; }
@@ -95,11 +113,12 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kRecordsLost &&
-           state <= DeliveryState::kBetweenEpochs && is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kFeedRestored &&
+           state <= DeliveryState::kKeyframeWait && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
-           0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence;
+           0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence &&
+           reason.size() <= kMaxReasonBytes && 0s <= uncovered_silence.value_or(0s) && uncovered_silence <= kMaxSilence;
   }
   // A total order on the versions of one key that needs no clock, so that all nodes keep the same version.
   bool supersedes(const Record& other) const { return get_version() > other.get_version(); }
@@ -108,6 +127,7 @@ struct Record {
   void visit_fields(Visitor& visit) {
     visit_base_fields(visit);
     visit_extension_fields(visit);
+    visit_evidence_fields(visit);
   }
   // Those that the files of release 0.2.0 have.
   template <class Visitor>
@@ -119,11 +139,23 @@ struct Record {
   void visit_extension_fields(Visitor& visit) {
     visit(certificate, position);
   }
+  template <class Visitor>
+  void visit_evidence_fields(Visitor& visit) {
+    visit(start_anchor, end_anchor, reason, uncovered_silence, is_confirmed, is_legacy);
+  }
 
  private:
-  // Of two gateways that abandon a subscription, the earlier prevails.
-  std::tuple<bool, Duration, RecordStatus, Duration> get_version() const {
-    return {status >= RecordStatus::kClosed, duration, status, status == RecordStatus::kAbandoned ? -silence : 0s};
+  // Of two gateways that abandon a subscription, the earlier prevails. So does the earlier date of a finished span,
+  // which had the shorter transit: a period that cuts the span then has the same totals at every node.
+  std::tuple<bool, Duration, RecordStatus, Duration, bool, Duration, Duration> get_version() const {
+    const bool is_finished = status >= RecordStatus::kClosed;
+    return {is_finished,
+            duration,
+            status,
+            status == RecordStatus::kAbandoned ? -silence : 0s,
+            is_confirmed,
+            -uncovered_silence.value_or(Duration::max()),
+            is_finished && !is_legacy && !is_event() ? -start.time_since_epoch() : 0s};
   }
 };
 

@@ -25,6 +25,7 @@ constexpr size_t kMaxListedFeedCount = 200;
 constexpr size_t kMinLargeRegionLinkCount = 64;
 // The rest is for the type and the number of entries.
 constexpr size_t kMaxRelayedBytes = kMaxMessageBytes - 3;
+constexpr size_t kMaxInputBytes = kMaxRelayedBytes - kMaxNameBytes - 16;
 
 }  // namespace
 
@@ -96,6 +97,8 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
       if (sender.role == Role::kGateway && edge != nodes_.end() && edge->second->role == Role::kEdge)
         events_.receive_relayed_heartbeat(time.now, *edge->second, std::move(entry.heartbeat));
     }
+  } else if (const auto shortages = decode_message<EdgeShortages>(message); shortages && sender.role == Role::kEdge) {
+    if (!is_stale) subscriptions_.receive_shortages(time.now, peer, *shortages);
   } else if (decode_message<HeartbeatRequest>(message)) {
     if (!is_hidden_from(peer)) send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
@@ -180,6 +183,12 @@ void RecordKeeper::detect_pause(Instant now) {
   subscriptions_.restart_timeouts(now);
 }
 
+void RecordKeeper::review_supply(Instant now, const NodeStatus& status, Instant sample_time) {
+  if (self_.role == Role::kIngest) backlogs_.review(status.feeds, sample_time, config_->delay);
+  if (self_.role != Role::kEdge) return;
+  for (const Buffer& message : shortages_.review(now, status, sample_time, config_->delay)) send_to_gateways(message);
+}
+
 void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherStatus>& publishers,
                           bool has_stalled_feeds, std::span<const LinkStatus> links) {
   detect_pause(time.now);
@@ -258,15 +267,13 @@ void RecordKeeper::send_to_gateways(const Buffer& message) {
 }
 
 void RecordKeeper::send_inputs(Instant now, const std::vector<PublisherStatus>& publishers) {
+  std::vector<FeedInput> inputs;
+  inputs.reserve(publishers.size());
+  for (const auto& [feed, state, activity] : publishers)
+    inputs.push_back({hash_feed_name(feed), state, activity, backlogs_.find_backlog(feed)});
   FeedInputs message{self_.name, now};
-  for (const PublisherStatus& publisher : publishers) {
-    if (message.inputs.size() == FeedInputs::kMaxInputCount) {
-      send_to_gateways(encode_message(message));
-      message.inputs.clear();
-    }
-    message.inputs.push_back({hash_feed_name(publisher.feed), publisher.state, publisher.activity});
-  }
-  send_to_gateways(encode_message(message));
+  send_in_parts(message, std::move(inputs), kMaxInputBytes,
+                [&](const FeedInputs& part) { send_to_gateways(encode_message(part)); });
 }
 
 void RecordKeeper::send_feed_names(Instant now) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "records/backlog_tracker.h"
 #include "records/checkpoint_publisher.h"
 #include "records/event_recorder.h"
 #include "records/join_tracker.h"
@@ -31,7 +32,8 @@ class RecordKeeper {
   void set_revocation_check(RevocationCheck is_revoked) { subscriptions_.set_revocation_check(std::move(is_revoked)); }
   // `peer` is the name of an authenticated node.
   void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
-  // Call it every kReviewInterval.
+  // Call these two every kReviewInterval. `status` is this node's, and was sampled at `sample_time`.
+  void review_supply(Instant now, const NodeStatus& status, Instant sample_time);
   void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds,
               std::span<const LinkStatus> links = {});
 
@@ -76,6 +78,8 @@ class RecordKeeper {
   Replicator replicator_;
   SubscriptionRecorder subscriptions_;
   EventRecorder events_;
+  ShortageTracker shortages_;
+  BacklogTracker backlogs_;
   JoinTracker join_tracker_;
   CheckpointPublisher checkpoints_;
   LossRecorder losses_;

@@ -38,10 +38,12 @@ struct FeedInput {
   uint32_t feed_hash = 0;
   PublisherState state = PublisherState::kNone;
   PublisherActivity activity;
+  // Set while the ingest pulls the feed: the age of a missing packet that is about to miss its slot, or zero.
+  std::optional<Duration> backlog{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed_hash, state, activity);
+    visit(feed_hash, state, activity, backlog);
   }
 };
 
@@ -50,17 +52,16 @@ struct FeedInput {
 // regions.
 struct FeedInputs {
   static constexpr uint8_t kType = kFirstRecordMessageType + 5;
-  static constexpr size_t kMaxInputCount = 18;  // These fit a datagram. Further ones follow in other messages.
-  static constexpr size_t kMaxNameCount = 12;   // Likewise.
+  static constexpr size_t kMaxNameCount = 12;  // These fit a datagram. Further ones follow in other messages.
   std::string ingest;
   Instant send_time;
-  std::vector<FeedInput> inputs;
-  // Instead of `inputs`: all or some of the feeds that the ingest's configuration has at its venue.
+  std::vector<FeedInput> entries;
+  // Instead of `entries`: all or some of the feeds that the ingest's configuration has at its venue.
   std::optional<std::vector<std::string>> feed_names{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest, send_time, inputs, feed_names);
+    visit(ingest, send_time, entries, feed_names);
   }
 };
 
@@ -98,6 +99,31 @@ struct RelayedHeartbeats {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(entries);
+  }
+};
+
+// An edge lacked a feed's packets near their slots, or capacity, at `start` and `end` and perhaps in between.
+struct ShortagePeriod {
+  static constexpr uint32_t kAllFeeds = 0;
+  uint32_t feed_hash = kAllFeeds;
+  Instant start;
+  Instant end;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed_hash, start, end);
+  }
+};
+
+// From an edge to the gateways of its region.
+struct EdgeShortages {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 10;
+  Instant send_time;
+  std::vector<ShortagePeriod> entries;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(send_time, entries);
   }
 };
 

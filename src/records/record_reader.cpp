@@ -26,17 +26,24 @@ struct StoredRecord {
   }
 };
 
-// The extension fields follow the list, where a reader of release 0.2.0 ignores them. Its frames end before them.
+bool has_fields(const MessageWriter& /*writer*/) { return true; }
+bool has_fields(const MessageReader& reader) { return !reader.get_remaining().empty(); }
+
+// Each group of later fields follows the list. The frames of earlier releases end before it.
 struct FrameBody {
   std::vector<StoredRecord> records;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(records);
-    if constexpr (std::is_same_v<Visitor, MessageReader>) {
-      if (visit.get_remaining().empty()) return;
+    if (has_fields(visit)) {
+      for (StoredRecord& stored : records) stored.record.visit_extension_fields(visit);
     }
-    for (StoredRecord& stored : records) stored.record.visit_extension_fields(visit);
+    if (has_fields(visit)) {
+      for (StoredRecord& stored : records) stored.record.visit_evidence_fields(visit);
+    } else {
+      for (StoredRecord& stored : records) stored.record.is_legacy = true;
+    }
   }
 };
 

@@ -18,11 +18,17 @@ constexpr Duration kMaxAge = 10 * 365 * 24h;
 // second at most, and repeats a report that exceeds the limit.
 constexpr DataRate kMaxRecordRate{50};
 constexpr double kMaxRecordBurst = 1000;
-// A connection earns records at the rate of a subscription. All connections of a client share an allowance beyond that,
-// whose burst covers a surge.
+// A connection earns records at the rate of a subscription. All connections of a client share a daily allowance beyond
+// that, which covers a surge.
 constexpr DataRate kEarnedRecordRate{3};
-constexpr DataRate kClientRecordRate{5};
-constexpr double kClientRecordBurst = 30'000;
+constexpr Duration kQuotaPeriod = 24h;
+constexpr double kMaxUnearnedCount = 30'000;
+// Beyond this daily total, a connection earns only what a subscriber makes while it summarizes its gaps.
+constexpr double kMaxRecordCountPerClient = 100'000;
+constexpr DataRate kSummaryRecordRate{3.0 / 60};
+// A subscriber whose host still reports another subscription of the feed is dead or frozen, and not cut off. After this
+// silence it counts as ended.
+constexpr Duration kDuplicateTimeout = 8s;
 
 Record change_status(Record record, RecordStatus status) {
   record.status = status;
@@ -32,10 +38,21 @@ Record change_status(Record record, RecordStatus status) {
 
 Duration get_gap_lead(const DeliverySpan& span) { return std::clamp<Duration>(span.gap_lead, 0s, kMaxSilence); }
 
+bool is_valid_reason(const std::string& reason) {
+  const auto is_allowed = [](char character) { return character == '_' || ('a' <= character && character <= 'z'); };
+  return reason.size() <= kMaxReasonBytes && std::ranges::all_of(reason, is_allowed);
+}
+
+bool needs_confirmation(DeliveryState state) {
+  return state == DeliveryState::kNetwork || state == DeliveryState::kBetweenEpochs ||
+         state == DeliveryState::kLastMile;
+}
+
 bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) {
   return !report.spans.empty() && report.age <= kMaxAge && config.find_feed(report.feed) != nullptr &&
          std::ranges::all_of(report.spans, [&](const DeliverySpan& span) {
            return 0s <= span.start && span.start <= span.end && span.end <= report.age &&
+                  span.state <= DeliveryState::kKeyframeWait && is_valid_reason(span.reason) &&
                   (span.edge.empty() || validate_name(span.edge));
          });
 }
@@ -48,7 +65,7 @@ void SubscriptionRecorder::receive_batch(const ClockReading& time, const Network
     if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge, forwarded.peer);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
-    if (is_valid_report(*report, config)) record_report(time, edge, forwarded, *report, publishes_all);
+    if (is_valid_report(*report, config)) record_report(time, config.delay, edge, forwarded, *report, publishes_all);
   }
 }
 
@@ -67,6 +84,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   const Duration duration = span.end - span.start;
   if (record == nullptr || record->status != RecordStatus::kOpen || record->index != span.index ||
       duration < record->duration || duration > kMaxRecordDuration || subscription.peer != forwarded.peer ||
+      record->state != span.state || (needs_confirmation(span.state) && !record->is_confirmed) ||
       record->certificate != forwarded.certificate || is_checkpoint_due(now, subscription)) {
     return false;
   }
@@ -75,7 +93,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   record->released_packets = span.released_packets;
   record->released_bytes = span.released_bytes;
   record->gap_packets = span.gap_packets;
-  record->position = span.position;
+  record->end_anchor = span.end_anchor;
   subscription.heard_time = now;
   subscription.record_end = record->get_end();
   return true;
@@ -87,24 +105,46 @@ bool SubscriptionRecorder::admit_records(Instant now, const std::string& edge, c
   RecordLimit& limit = position->second;
   limit.use_time = now;
   limit.bucket.refill(now, kMaxRecordRate, kMaxRecordBurst);
-  limit.earned_bucket.refill(now, kEarnedRecordRate, is_new ? 0 : kMaxRecordBurst);
-  TokenBucket& client_bucket = client_buckets_[forwarded.client];
-  client_bucket.refill(now, kClientRecordRate, kClientRecordBurst);
-  TokenBucket& bucket = limit.earned_bucket.get_balance() >= count ? limit.earned_bucket : client_bucket;
-  if (limit.bucket.get_balance() < 0 || bucket.get_balance() < count) return false;
+  ClientQuota& quota = client_quotas_.try_emplace(forwarded.client, ClientQuota{now}).first->second;
+  const DataRate earned_rate = quota.total_count < kMaxRecordCountPerClient ? kEarnedRecordRate : kSummaryRecordRate;
+  limit.earned_bucket.refill(now, earned_rate, is_new ? 0 : kMaxRecordBurst);
+  const bool is_earned = limit.earned_bucket.get_balance() >= count;
+  if (limit.bucket.get_balance() < 0 || (!is_earned && quota.unearned_count + count > kMaxUnearnedCount)) return false;
   limit.bucket.consume(count);
-  bucket.consume(count);
+  limit.earned_bucket.consume(is_earned ? count : 0);
+  quota.unearned_count += is_earned ? 0 : count;
+  quota.total_count += count;
   return true;
 }
 
-void SubscriptionRecorder::record_report(const ClockReading& time, const std::string& edge,
+// `edge` has forwarded `span`, of which `record` is the new version.
+bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay, const std::string& edge,
+                                        const DeliverySpan& span, const Record& record) const {
+  if (!needs_confirmation(span.state)) return false;
+  if (const Record* held = ledger_.find_record(record.get_key()); held != nullptr && held->is_confirmed) return true;
+  // A site that suspends a feed of its own names itself.
+  if (span.state == DeliveryState::kLastMile) return span.has_two_failed_edges || !span.reason.empty();
+  const Instant start = time.now - (time.wall_time - record.start) - delay;
+  const Instant end = time.now - (time.wall_time - record.get_end());
+  // A suspended subscription asks any edge for capacity.
+  if (!span.reason.empty()) return shortages_.has_regional_shortage(record.subject, start, end);
+  return shortages_.has_shortage(record.node, record.subject, start, end) ||
+         shortages_.has_shortage(edge, record.subject, start, end);
+}
+
+void SubscriptionRecorder::record_report(const ClockReading& time, Duration delay, const std::string& edge,
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
   const SeriesKey series{forwarded.client, report.subscription_id};
   const auto new_count = std::ranges::count_if(report.spans, [&](const DeliverySpan& span) {
     return ledger_.find_record({series, span.index}) == nullptr;
   });
-  if (new_count > 0 && !admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) return;
+  if (new_count > 0 && !admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) {
+    // Its records are late, and it is not silent.
+    if (const auto known = subscriptions_.find(series); known != subscriptions_.end())
+      known->second.heard_time = time.now;
+    return;
+  }
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   // Subscribers' clocks may be wrong, so they report only durations.
@@ -120,6 +160,9 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
     subscription.acceptance_time = acceptance_time;
   subscription.edge = edge;
   subscription.peer = forwarded.peer;
+  subscription.host_id = report.host_id;
+  if (subscription.record == nullptr || subscription.record->status == RecordStatus::kSilent)
+    subscription.contact_start = std::max(*subscription.acceptance_time, time.wall_time - kDeliveryReportInterval);
   subscription.heard_time = time.now;
 
   const bool is_renewed =
@@ -127,22 +170,30 @@ void SubscriptionRecorder::record_report(const ClockReading& time, const std::st
   const RecordStatus last_status = report.is_final ? RecordStatus::kFinal : RecordStatus::kOpen;
   for (const DeliverySpan& span : report.spans) {
     const RecordStatus status = &span == &report.spans.back() ? last_status : RecordStatus::kClosed;
-    const Record record{.series = series,
-                        .index = span.index,
-                        .status = status,
-                        .state = span.state,
-                        .subject = report.feed,
-                        .region = region_,
-                        .node = span.edge.empty() ? edge : span.edge,
-                        .start = *subscription.acceptance_time + span.start,
-                        .duration = span.end - span.start,
-                        .silence = get_gap_lead(span),
-                        .released_packets = span.released_packets,
-                        .released_bytes = span.released_bytes,
-                        .gap_packets = span.gap_packets,
-                        .certificate = status == RecordStatus::kOpen ? forwarded.certificate : std::nullopt,
-                        .position = span.position};
-    ledger_.update(record);
+    Record record{.series = series,
+                  .index = span.index,
+                  .status = status,
+                  .state = span.state,
+                  .subject = report.feed,
+                  .region = region_,
+                  .node = span.edge.empty() ? edge : span.edge,
+                  .start = *subscription.acceptance_time + span.start,
+                  .duration = span.end - span.start,
+                  .silence = get_gap_lead(span),
+                  .released_packets = span.released_packets,
+                  .released_bytes = span.released_bytes,
+                  .gap_packets = span.gap_packets,
+                  .certificate = status == RecordStatus::kOpen ? forwarded.certificate : std::nullopt,
+                  .start_anchor = span.start_anchor,
+                  .end_anchor = span.end_anchor,
+                  .reason = span.reason};
+    record.is_confirmed = is_confirmed(time, delay, edge, span, record);
+    const Record* held = ledger_.find_record(record.get_key());
+    if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed) {
+      ledger_.update(record);
+    } else {
+      ledger_.merge(record);
+    }
   }
   // Every gateway writes checkpoints, because other regions copy from any of them.
   if (publishes_all || is_renewed || is_checkpoint_due(time.now, subscription)) {
@@ -184,8 +235,8 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   std::erase_if(record_limits_, [&](const auto& entry) {
     return time.now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
   });
-  std::erase_if(client_buckets_,
-                [&](const auto& entry) { return time.now > entry.second.get_ready_time(kClientRecordBurst); });
+  std::erase_if(client_quotas_, [&](const auto& entry) { return time.now - entry.second.period_start > kQuotaPeriod; });
+  shortages_.expire(time.now);
   absl::erase_if(subscriptions_, [&](const auto& entry) {
     return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;
   });
@@ -209,7 +260,9 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
     }
   }
   rejected_clients_.clear();
-  if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
+  if (silent_records.empty()) return;
+  abandon_silent(time.wall_time, silent_records);
+  review_duplicates(time, silent_records);
 }
 
 // An edge reports a rejection only for an open connection. The certificate in `record` outlasts that, and any restart.
@@ -272,6 +325,41 @@ void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const 
     abandoned.silence = std::min(silence, kMaxSilence);
     ledger_.merge(abandoned);
   }
+}
+
+// While its holder has another subscription of the feed, a silent one may be one that the holder no longer needs.
+void SubscriptionRecorder::review_duplicates(const ClockReading& time,
+                                             const std::vector<const Record*>& silent_records) {
+  struct Others {
+    WallTime contact_start = WallTime::max();
+    std::set<uint32_t> host_ids;
+  };
+  std::map<std::pair<std::string_view, std::string_view>, Others> others;  // By client and feed.
+  for (const Record* record : silent_records) others.try_emplace({record->series.client, record->subject});
+  for (const auto& [series, subscription] : subscriptions_) {
+    const Record* record = subscription.record.get();
+    if (record == nullptr || record->status != RecordStatus::kOpen || time.now - subscription.heard_time > kOverdueTime)
+      continue;
+    const auto entry = others.find({series.client, record->subject});
+    if (entry == others.end()) continue;
+    entry->second.contact_start = std::min(entry->second.contact_start, subscription.contact_start);
+    entry->second.host_ids.insert(subscription.host_id);
+  }
+  std::vector<Record> changed_records;
+  for (const Record* record : silent_records) {
+    const Others& other = others.at({record->series.client, record->subject});
+    if (record->status != RecordStatus::kSilent || other.host_ids.empty()) continue;
+    const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
+    const uint32_t host_id = subscriptions_.at(record->series).host_id;
+    const bool has_ended = host_id != 0 && other.host_ids.contains(host_id) && silence >= kDuplicateTimeout;
+    if (record->uncovered_silence && !has_ended) continue;
+    Record& changed =
+        changed_records.emplace_back(change_status(*record, has_ended ? RecordStatus::kAbandoned : record->status));
+    if (has_ended) changed.silence = silence;
+    changed.uncovered_silence =
+        record->uncovered_silence.value_or(std::clamp<Duration>(other.contact_start - record->get_end(), 0s, silence));
+  }
+  for (const Record& record : changed_records) ledger_.merge(record);
 }
 
 }  // namespace feedrelay

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/token_bucket.h"
+#include "records/edge_shortages.h"
 #include "records/ledger.h"
 #include "records/record_messages.h"
 #include "routing/network_config.h"
@@ -30,6 +31,9 @@ class SubscriptionRecorder {
   // only those that change a state, and this gateway acknowledges them.
   void receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
                      const ReportBatch& batch, bool publishes_all);
+  void receive_shortages(Instant now, const std::string& edge, const EdgeShortages& message) {
+    shortages_.receive_shortages(now, edge, message);
+  }
   // Call it several times a second. Only the region's leader marks silence.
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
   // This node could not have received reports until now.
@@ -45,11 +49,18 @@ class SubscriptionRecorder {
     std::optional<WallTime> acceptance_time;  // Unset if only other gateways have heard the subscriber.
     std::string edge;
     PeerId peer{};
+    uint32_t host_id = 0;
+    WallTime contact_start;  // It has reported without a silence since then.
     // The spans before this index have been recorded since closed_time.
     uint32_t closed_end = 0;
     Instant closed_time;
     std::optional<Instant> rejection_time;  // When its rights ended, by its edge or by its certificate.
     bool is_replacement = false;            // It has ended the silence of an earlier subscription.
+  };
+  struct ClientQuota {
+    Instant period_start;
+    double unearned_count = 0;  // Of the records in the period, like `total_count`.
+    double total_count = 0;
   };
   struct RecordLimit {
     TokenBucket bucket;
@@ -60,8 +71,10 @@ class SubscriptionRecorder {
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded, double count);
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
-  void record_report(const ClockReading& time, const std::string& edge, const ForwardedReport& forwarded,
-                     const DeliveryReport& report, bool publishes_all);
+  bool is_confirmed(const ClockReading& time, Duration delay, const std::string& edge, const DeliverySpan& span,
+                    const Record& record) const;
+  void record_report(const ClockReading& time, Duration delay, const std::string& edge,
+                     const ForwardedReport& forwarded, const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
   void apply_changes(Instant now);
   std::optional<Instant> find_rights_end(const ClockReading& time, const NetworkConfig& config,
@@ -69,6 +82,7 @@ class SubscriptionRecorder {
   void abandon_rejected(const ClockReading& time, const Subscription& subscription);
   void review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
+  void review_duplicates(const ClockReading& time, const std::vector<const Record*>& silent_records);
 
   Ledger& ledger_;
   std::string region_;
@@ -79,7 +93,8 @@ class SubscriptionRecorder {
   std::set<std::tuple<std::string, std::string, PeerId>>
       rejected_clients_;  // With their connections, since the last review.
   std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
-  std::map<std::string, TokenBucket> client_buckets_;  // For the records that a connection has not earned.
+  std::map<std::string, ClientQuota> client_quotas_;
+  ShortageLog shortages_;
   Instant listen_time_ = kLongAgo;
   bool is_leader_ = false;
 };

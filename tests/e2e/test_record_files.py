@@ -12,6 +12,7 @@ from pathlib import Path
 
 from live_feed import PACKET_BYTES
 from local_network import LocalNetwork, run_feedrelay, wait_until
+from test_billing import select_known_keys
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "records-0.2.0"
 
@@ -44,9 +45,8 @@ def test_record_files_of_the_previous_release_give_the_same_report(network):
     start_archive_with_sample(network)
     expected = json.loads((SAMPLE_DIRECTORY / "report.json").read_text())
     report = read_report(network, expected_status=1)  # The records end before now.
-    assert report["gaps"] == expected["gaps"]
-    assert report["events"] == expected["events"]
-    assert report["clients"] == expected["clients"]
+    for key in ("gaps", "events", "clients"):
+        assert select_known_keys(report[key], expected[key]) == expected[key]
     read_report(network, "--to", report["complete_until"])
 
 
@@ -60,7 +60,8 @@ def test_an_archive_with_a_new_disk_gets_the_records_of_past_days(network):
     expected = json.loads((SAMPLE_DIRECTORY / "report.json").read_text())
 
     def has_gaps():
-        return json.loads(network.fetch_admin_page(target, "/report") or "{}").get("gaps") == expected["gaps"]
+        gaps = json.loads(network.fetch_admin_page(target, "/report") or "{}").get("gaps")
+        return select_known_keys(gaps, expected["gaps"]) == expected["gaps"]
 
     wait_until(has_gaps, f"{target} has the sample's gaps")
 

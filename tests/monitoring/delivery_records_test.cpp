@@ -52,11 +52,80 @@ TEST_F(DeliveryRecordsTest, ANewSubscriptionEndsTheSilenceOfOneOldOne) {
   run_for(20s);
   add_subscriber("far", "b-edge");
   run_for(5s);
-  EXPECT_EQ(create_view().counts.affected, 1);
+  EXPECT_EQ(create_view().indeterminate.value().subscription_count, 1);
   add_subscriber("far", "b-edge");
   run_for(5s);
   EXPECT_THAT(list_outages(), IsEmpty());
-  EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds"], 20 + 25, 2);
+  EXPECT_FALSE(create_view().indeterminate);
+  const json totals = create_report({.client = "far"})["clients"][0];
+  EXPECT_NEAR(totals["gap_seconds"], 20 + 20, 2);
+  EXPECT_NEAR(totals["unknown_seconds"], 5, 1);
+}
+
+TEST_F(DeliveryRecordsTest, ADeadDuplicateOnAHostThatStillReportsEndsWithoutAGap) {
+  add_subscriber("far", "b-edge");
+  subscribers_[1].host_id = subscribers_[2].host_id = 7;
+  run_for(5s);
+  subscribers_[1].is_reporting = false;
+  run_for(1min);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  EXPECT_FALSE(create_view().indeterminate);
+  const json totals = create_report({.client = "far"})["clients"][0];
+  EXPECT_EQ(totals["availability"], 1);
+  EXPECT_NEAR(totals["unknown_seconds"], 8, 0.3);
+
+  // It was only frozen.
+  start_span(subscribers_[1], DeliveryState::kHost);
+  subscribers_[1].is_reporting = true;
+  run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre("host: far"));
+  EXPECT_EQ(create_report({.client = "far"})["clients"][0]["unknown_seconds"], 0);
+}
+
+TEST_F(DeliveryRecordsTest, ASilentDuplicateOnAnotherHostStaysUnknown) {
+  add_subscriber("far", "b-edge");
+  subscribers_[1].host_id = 7;
+  subscribers_[2].host_id = 8;
+  run_for(5s);
+  subscribers_[1].is_reporting = false;
+  run_for(1min);
+  EXPECT_THAT(seen_outages_, IsEmpty());
+  EXPECT_THAT(create_view().indeterminate.value().clients, ElementsAre("far"));
+  const json totals = create_report({.client = "far"})["clients"][0];
+  EXPECT_EQ(totals["gaps"], 0);
+  EXPECT_NEAR(totals["unknown_seconds"], 60.5, 0.6);
+}
+
+TEST_F(DeliveryRecordsTest, TwoSubscriptionsOfACutOffHostAreBothAffected) {
+  add_subscriber("far", "b-edge");
+  subscribers_[1].host_id = subscribers_[2].host_id = 7;
+  run_for(5s);
+  subscribers_[1].is_reporting = false;
+  run_for(900ms);
+  subscribers_[2].is_reporting = false;
+  run_for(30s);
+  EXPECT_EQ(create_view().counts.affected, 2);
+}
+
+TEST_F(DeliveryRecordsTest, TheShareOfASpanIsProvisionalUntilItEndsAndThenEqualAtEveryNode) {
+  const RecordQuery query{kStart + 2s, kStart + 5s, "far"};
+  EXPECT_TRUE(create_report(query)["clients"][0]["provisional"]);
+  // The last report reaches the first gateway 100 ms later than the second.
+  add_subscriber("late", "b-edge");
+  subscribers_.back().is_reporting = false;
+  const DeliveryReport report{
+      2, "feed", 9s, true, {{0, DeliveryState::kDelivering, 0s, 9s, "b-edge", 9000, 9'000'000}}};
+  const Buffer batch = encode_message(ReportBatch{{{PeerId{2}, "late", 0s, encode_message(report)}}});
+  keepers_.at("b-gateway-1").receive_message(get_time(), "b-edge", batch);
+  keepers_.at("b-gateway-0").receive_message({now_, get_time().wall_time + 100ms}, "b-edge", batch);
+  run_for(5s);
+  std::set<json> totals;
+  for (const char* viewer : {"b-gateway-0", "b-gateway-1", "c-gateway-0"}) {
+    viewer_ = viewer;
+    totals.insert(create_report({.to = kStart + 5s, .client = "late"})["clients"][0]);
+  }
+  ASSERT_EQ(totals.size(), 1);
+  EXPECT_FALSE(totals.begin()->at("provisional"));
 }
 
 TEST_F(DeliveryRecordsTest, ADeadRegionIsOneOutageOfTheNetwork) {

@@ -41,6 +41,19 @@ struct PublisherRun {
   }
 };
 
+class FailedLink final : public FeedSource {
+ public:
+  explicit FailedLink(std::string edge) : edge_(std::move(edge)) {}
+
+  const std::string& get_peer_name() const override { return edge_; }
+  SourceState get_state(Instant, const Feed&) const override { return {.is_down = true, .is_silent = true}; }
+  void set_pull(Instant, Feed&, const Pull&) override {}
+  void renew_pulls() override {}
+
+ private:
+  std::string edge_;
+};
+
 class FaultScheduleTest : public DeliveryRecordsTest,
                           public testing::WithParamInterface<uint64_t>,
                           public OutputListener,
@@ -106,6 +119,17 @@ class FaultScheduleTest : public DeliveryRecordsTest,
     }
   }
 
+  void update_publishers() override {}
+  NodeStatus get_node_status(const std::string& name) const override {
+    // As at an edge, except that no fault of the access link affects it.
+    const auto is_on_air = [&](const PublisherRun& run) { return run.time.contains(now_ - config_->delay); };
+    const bool is_cut_off = fault_ <= Fault::kBackbone && fault_time_.contains(now_) &&
+                            fault_time_.contains(now_ - config_->delay + get_critical_margin(config_->delay));
+    if (name != "b-edge") return {};
+    const bool has_feed = std::ranges::any_of(runs_, is_on_air) && !is_cut_off;
+    return {.feeds = {{.name = "feed", .margin = has_feed ? config_->delay : 0s}}};
+  }
+
   void update_ingest() {
     if (has_fault(Fault::kUplink)) {
       if (publishers_[0].state == PublisherState::kSending) publishers_[0].state = PublisherState::kLost;
@@ -116,10 +140,14 @@ class FaultScheduleTest : public DeliveryRecordsTest,
       const Instant last_time = run.get_timestamp(run.get_end(now_) - 1);
       publishers_[0] = {
           "feed", PublisherState::kSending, {static_cast<uint64_t>(run.epoch), run.time.start, last_time}};
+      publishers_[0].activity.segments = {{run.epoch,
+                                           {0, run.get_end(now_)},
+                                           WallTime{run.time.start.time_since_epoch()},
+                                           last_time - run.time.start,
+                                           run.time.start}};
       if (now_ < run.time.end) continue;
       publishers_[0].state = PublisherState::kStopped;
       publishers_[0].activity.end_time = run.time.end;
-      publishers_[0].activity.end_position = StreamPosition{run.epoch, run.get_end(now_)};
     }
   }
 
@@ -157,6 +185,7 @@ class FaultScheduleTest : public DeliveryRecordsTest,
       const Instant release_deadline = release_buffer_.poll(now_);
       feed_.expire(now_ - kLateRepairTimeout);
       reporter_.note_link(now_, *this, true);
+      if (is_link_down()) reporter_.note_link(now_, FailedLink("standby"), false);
       if (const auto report = reporter_.poll(now_); report && !is_link_down()) forward_report(holder_, *report);
       if (release_deadline < now_ + kStep) release_buffer_.poll(release_deadline);
       run_for(kStep);

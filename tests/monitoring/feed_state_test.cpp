@@ -1,6 +1,5 @@
 // A feed is off air only before its first packet, or after its publisher has ended it.
-#include <gtest/gtest-spi.h>
-
+#include "monitoring/network_view.h"
 #include "node/activity_log.h"
 #include "tests/monitoring/record_network.h"
 
@@ -143,18 +142,119 @@ TEST_F(FeedStateTest, ACutOffSubscriberStaysAffectedThroughARestartOfThePublishe
   EXPECT_THAT(list_outages(), ElementsAre("unreported: far"));
 }
 
-// Open bug: until it returns, the network cannot tell it from a subscriber that has died.
-TEST_F(FeedStateTest, ACutOffSubscriberStaysAffectedThroughABreak) {
+// Until it returns, the network cannot tell it from a subscriber that has died.
+TEST_F(FeedStateTest, ACutOffSubscriberIsUnknownAfterABreak) {
   subscribers_[1].is_reporting = false;
   run_for(10s);
   end_feed();
   start_publisher(kSending);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_outages(), ElementsAre("unreported: far")), "list_outages");
+  EXPECT_THAT(create_view().indeterminate.value().clients, ElementsAre("far"));
+  EXPECT_THAT(create_network_view(*config_, {}, create_view())["problems"].dump(), HasSubstr("may have ended"));
+  const json report = create_report({.client = "far"});
+  EXPECT_NEAR(report["clients"][0]["unknown_seconds"], 20 - to_seconds(config_->delay), 0.2);
+  EXPECT_TRUE(report["unknown_periods"][0]["ongoing"]);
   start_span(subscribers_[1], DeliveryState::kLastMile);
   subscribers_[1].is_reporting = true;
   run_for(5s);
   EXPECT_THAT(list_outages(), ElementsAre("last_mile: far"));
+}
+
+TEST_F(FeedStateTest, AnOffAirFeedShowsWhenAPublisherWasLastHeard) {
+  publishers_[0].activity.heard_time = now_;
+  end_feed();
+  run_for(1min);
+  const json feed = create_network_view(*config_, {}, create_view())["feeds"][0];
+  EXPECT_EQ(feed["state"], "off_air");
+  EXPECT_THAT(feed["publisher_heard_at"].get<std::string>(), HasSubstr(format_utc_time(kStart + 10s).substr(0, 19)));
+}
+
+// The active publisher has spool 1, and its standby spool 2.
+class PublisherPairTest : public FeedStateTest {
+ protected:
+  void SetUp() override {
+    FeedStateTest::SetUp();
+    publishers_[0].activity.spool_id = 1;
+    start_standby(2);
+    run_for(5s);
+  }
+  void update_publishers() override {
+    FeedStateTest::update_publishers();
+    for (auto& [feed, state, activity] : publishers_) {
+      const bool has_left = activity.end_time.value_or(kNever) < now_;
+      if (has_left || state == kLost || silent_spools_.contains(activity.spool_id)) continue;
+      activity.heard_time = now_;
+      if (state == kStandingBy && has_input_) activity.standby_input_time = now_;
+    }
+  }
+  void start_standby(uint64_t spool_id) {
+    silent_spools_.erase(spool_id);
+    std::erase_if(publishers_, [&](const PublisherStatus& publisher) {
+      return publisher.state == kStandingBy && publisher.activity.spool_id == spool_id;
+    });
+    publishers_.push_back({"feed", kStandingBy, {.process_id = random_.draw_bits(), .spool_id = spool_id}});
+  }
+  void run_standby_to_exit(uint64_t spool_id) {
+    start_standby(spool_id);
+    run_for(2s);
+    publishers_.back().activity.end_time = now_;
+    run_for(5s);
+  }
+
+  std::set<uint64_t> silent_spools_;
+  bool has_input_ = true;
+};
+
+TEST_F(PublisherPairTest, ALostFeedEndsOnceEveryPublisherHasExitedAsAStandby) {
+  publishers_[0].state = kLost;
+  silent_spools_ = {2};
+  has_input_ = false;
+  run_for(5s);
+  run_standby_to_exit(2);
+  EXPECT_EQ(get_feed_event(), EventKind::kPublisherLost);
+  publishers_.clear();
+  restart_region();
+  run_for(10s);
+  run_standby_to_exit(3);
+  EXPECT_EQ(get_feed_event(), EventKind::kPublisherLost);
+  run_standby_to_exit(1);
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+}
+
+TEST_F(PublisherPairTest, AStandbyWhoseClaimOnlyAnIngestHasAcceptedEndsTheFeed) {
+  const PublisherStatus standby = publishers_[1];
+  publishers_ = {{"feed", kStopped, publishers_[0].activity}, {"feed", kSending, standby.activity}};
+  publishers_[1].activity.run_id = 1;
+  run_for(500ms);
+  publishers_[1].state = kLost;
+  run_for(2s);
+  EXPECT_EQ(get_feed_event(), EventKind::kPublisherLost);
+  run_standby_to_exit(2);
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+}
+
+TEST_F(PublisherPairTest, TheTimeAfterTheEndIsUnknownWhileAStandbyWithInputIsLost) {
+  silent_spools_ = {2};
+  run_for(5s);
+  publishers_[0].state = kStopped;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(20s);
+  EXPECT_EQ(create_network_view(*config_, {}, create_view())["feeds"][0]["state"], "unknown");
+  has_input_ = false;
+  start_standby(2);
+  run_for(20s);
+  EXPECT_EQ(create_network_view(*config_, {}, create_view())["feeds"][0]["state"], "off_air");
+  const json totals = create_report({.client = "far"})["clients"][0];
+  EXPECT_EQ(totals["gaps"], 0);
+  EXPECT_NEAR(totals["unknown_seconds"], 22.5, 0.6);
+  EXPECT_NEAR(totals["off_air_seconds"], 17, 1);
+}
+
+TEST_F(PublisherPairTest, AStandbyThatExitsInOrderLeavesNoDoubt) {
+  run_standby_to_exit(2);
+  end_feed();
+  EXPECT_THAT(create_view().lost_standby_feeds, IsEmpty());
 }
 
 TEST(ActivityLog, TellsTheStateFromThePublishersOwnAccount) {

@@ -1,6 +1,4 @@
 // Each gap has the length and the cause of its fault.
-#include <gtest/gtest-spi.h>
-
 #include "monitoring/network_view.h"
 #include "monitoring/status_text.h"
 #include "tests/monitoring/record_network.h"
@@ -24,7 +22,10 @@ class GapAttributionTest : public DeliveryRecordsTest {
                       .node = "b-edge",
                       .start = kStart + start,
                       .duration = end - start,
-                      .gap_packets = gap_packets});
+                      .gap_packets = gap_packets,
+                      .start_anchor = find_start_anchor(Instant{start}),
+                      .end_anchor = find_end_anchor(Instant{end}),
+                      .is_confirmed = true});
   }
   json create_totals(const NetworkConfig& config) {
     std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_events({});
@@ -92,6 +93,8 @@ TEST_F(GapAttributionTest, ALowerDelayDoesNotChangeThePast) {
   for (auto& [name, keeper] : keepers_) keeper.set_config(std::make_shared<const NetworkConfig>(long_delay));
   run_break();
   add_span(kNetwork, 25s, 55s);
+  spans_.back().start_anchor = find_start_anchor(Instant{10s} + config_->delay);
+  spans_.back().end_anchor = find_end_anchor(Instant{40s} + config_->delay);
   EXPECT_EQ(create_totals(*config_)["gaps"], 0);
 }
 
@@ -105,8 +108,11 @@ TEST_F(GapAttributionTest, ADelayThatIsLoweredJustBeforeAMatchAddsNoGap) {
   publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
   run_for(30s);
   add_span(kBetweenEpochs, 15s + 5s, 48s + 4500ms);
+  spans_.back().start_anchor = find_start_anchor(Instant{15s} + config_->delay);
+  spans_.back().end_anchor = find_end_anchor(Instant{48s} + config_->delay);
   EXPECT_EQ(create_totals(*config_)["gaps"], 0);
-  spans_.back().duration += 4s;
+  spans_.back().duration += kStep;
+  spans_.back().end_anchor = find_end_anchor(Instant{48s} + kStep + config_->delay);
   EXPECT_EQ(create_totals(*config_)["gaps"], 1);
 }
 
@@ -116,6 +122,7 @@ TEST_F(GapAttributionTest, ADelayThatIsRaisedJustBeforeTheEndAddsNoGap) {
   publishers_[0].state = PublisherState::kStopped;
   run_for(30s);
   add_span(kNetwork, 12s + 3500ms, 40s);
+  spans_.back().start_anchor = find_start_anchor(Instant{12s} + config_->delay);
   EXPECT_EQ(create_totals(*config_)["gaps"], 0);
 }
 
@@ -219,7 +226,7 @@ TEST_F(GapAttributionTest, ASilentEncoderExplainsNoMissedPacket) {
   run_for(1s);
   publishers_[0].state = PublisherState::kSending;
   run_for(20s);
-  add_span(kNetwork, 13s, 20s, 900);
+  add_span(kNetwork, 13500ms, 20500ms, 900);
   EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 7);
 }
 
@@ -270,7 +277,6 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlac
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
-// Open bug: the span counts no missed packet, and lies within the tolerances of the silence's slots.
 TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatEndsWithThem) {
   run_for(2s);
   publishers_[0].state = PublisherState::kEncoderSilent;
@@ -278,17 +284,18 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatEn
   publishers_[0].state = PublisherState::kSending;
   run_for(20s);
   add_span(kNetwork, 12500ms, 17s);
-  const double venue_seconds = create_totals(*config_)["gap_seconds_by_cause"]["venue"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(venue_seconds, 2), "venue_seconds");
+  const json seconds = create_totals(*config_)["gap_seconds_by_cause"];
+  EXPECT_NEAR(seconds["venue"], 1.5, 0.06);
+  EXPECT_NEAR(seconds["network"], 3, 0.06);
 }
 
-TEST_F(GapAttributionTest, TheRecoveryAfterAPublisherRestartWithinASilenceIsTheVenues) {
+TEST_F(GapAttributionTest, APublisherRestartWithinASilenceTakesOnlyItsOwnSlots) {
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(1500ms);
   publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
   run_for(20s);
   add_span(kNetwork, 12s, 18s);
-  EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 6, 0.1);
+  EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 1.5, 0.1);
 }
 
 TEST_F(GapAttributionTest, AFeedThatTheLeaderLacksIsOffAirBeforeItsFirstPacket) {
@@ -309,13 +316,15 @@ TEST_F(GapAttributionTest, TheFailuresOfAFeedThatTheLeaderLacksAreRecorded) {
   EXPECT_EQ(create_view().feed_events["new-feed"], EventKind::kVenueUnreachable);
 }
 
-// Open bug: a gateway's view cannot tell the records of an added feed from those of a removed one.
 TEST_F(GapAttributionTest, AGatewayShowsAFeedThatItsConfigurationLacks) {
   const std::shared_ptr<const NetworkConfig> old_config = config_;
   add_feed_except_at_leader();
   config_ = old_config;
   viewer_ = "a-gateway-0";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(create_view().feed_events.contains("new-feed")), "new-feed");
+  EXPECT_EQ(create_view().feed_events["new-feed"], EventKind::kOffAir);
+  const json feeds = create_network_view(*config_, {}, create_view())["feeds"];
+  ASSERT_EQ(feeds.size(), 2);
+  EXPECT_EQ(feeds[1]["name"], "new-feed");
 }
 
 TEST_F(GapAttributionTest, AnIngestThatHasNotReloadedDoesNotRestoreRemovedFeeds) {
@@ -409,16 +418,17 @@ TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
 
 // The last slot is at about 12.5 s. The other times of the last release stand for errors of the gateways' clocks.
 TEST_F(GapAttributionTest, AnOutageJustBeforeTheEndIsAGap) {
-  publishers_[0].activity.end_position = StreamPosition{EpochId{1}, 1000};
   run_break();
+  const auto [last_time, end] = *std::prev(packets_.lower_bound(Instant{11s}));
   for (const Duration release_time : {12000ms, 12500ms, 12900ms}) {
     for (const DeliveryState state : {kNetwork, kBetweenEpochs}) {
-      for (const Sequence release_end : {999U, 1000U}) {
+      for (const Sequence missed_count : {1U, 0U}) {
         spans_.clear();
         add_span(state, release_time, 20s);
-        spans_.back().position = StreamPosition{EpochId{1}, release_end};
+        // The last two packets have one timestamp.
+        spans_.back().start_anchor = {{end.epoch, end.end - missed_count}, get_timestamp(last_time)};
         const json totals = create_totals(*config_);
-        EXPECT_EQ(totals["gaps"], 1000 - release_end);
+        EXPECT_EQ(totals["gaps"], missed_count);
         EXPECT_EQ(totals["gap_seconds_by_cause"]["network"], totals["gap_seconds"]);
         EXPECT_LE(totals["gap_seconds"], 0.5);
       }
@@ -438,15 +448,15 @@ TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
   EXPECT_LT(totals["gap_seconds_by_cause"]["venue"], 0.5);
 }
 
-// Open bug: the epoch lies within the tolerance of the previous one's last slot.
 TEST_F(GapAttributionTest, AShortEpochThatTheSubscriberNeverHeardOfIsAGap) {
   publishers_[0].state = PublisherState::kStopped;
   run_for(250ms);
-  publishers_ = {{"feed", PublisherState::kStopped, {.run_id = 1}}};
-  publishers_[0].activity.note_packets(now_ - 200ms, now_);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(kStep);
+  publishers_[0].state = PublisherState::kStopped;
   run_for(30s);
   add_span(kNetwork, 12500ms, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(create_totals(*config_)["gaps"], 1), "gaps");
+  EXPECT_EQ(create_totals(*config_)["gaps"], 1);
 }
 
 TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
@@ -501,11 +511,82 @@ TEST_F(GapAttributionTest, ALossyEdgeIsNotBlamedOnItsOnlyHolder) {
   EXPECT_THAT(list_causes("far"), ElementsAre("network"));
 }
 
-// Open bug: an edge that loses packets only towards one holder looks exactly like that holder's lossy access link.
-TEST_F(GapAttributionTest, AnEdgeThatIsLossyOnlyTowardsItsOnlyHolderIsNotBlamedOnIt) {
+// An edge that loses packets only towards one holder looks exactly like that holder's lossy access link.
+TEST_F(GapAttributionTest, AFailedLinkToOneEdgeHasAnUnknownCause) {
+  subscribers_[1].has_two_failed_edges = false;
   start_span(subscribers_[1], kLastMile);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_causes("far"), ElementsAre("network")), "last_mile");
+  EXPECT_THAT(seen_outages_, ElementsAre("unknown: far"));
+  const json report = create_report({.client = "far"});
+  EXPECT_THAT(report["gaps"][0]["detail"].get<std::string>(), HasSubstr("between b-edge and the subscriber"));
+  EXPECT_NEAR(report["clients"][0]["unknown_seconds"], 19.5, 0.6);
+  EXPECT_EQ(report["clients"][0]["gap_seconds"], report["clients"][0]["unknown_seconds"]);
+}
+
+TEST_F(GapAttributionTest, ASuspensionNamesItsEdgeAndReason) {
+  start_span(subscribers_[1], kNetwork);
+  subscribers_[1].reason = "uplink_saturated";
+  run_for(5s);
+  const json gap = create_report({.client = "far"})["gaps"][0];
+  EXPECT_EQ(gap["cause"], "network");
+  EXPECT_EQ(gap["reason"], "uplink_saturated");
+  EXPECT_EQ(gap["detail"], "the subscription is suspended at b-edge (uplink_saturated)");
+  EXPECT_EQ(create_view().outages.at(0).detail, gap["detail"]);
+}
+
+TEST_F(GapAttributionTest, AnEdgeConfirmsAGapAfterAnOutageOfItsGateways) {
+  for (const char* gateway : {"b-gateway-0", "b-gateway-1"}) keepers_.erase(gateway);
+  start_span(subscribers_[1], kNetwork);
+  run_for(3s);
+  start_span(subscribers_[1], kDelivering);
+  run_for(20s);
+  for (const char* gateway : {"b-gateway-0", "b-gateway-1"}) start_node(gateway);
+  run_for(10s);
+  const Record* record = keepers_.at(viewer_).get_ledger().find_record({{"far", 1}, 1});
+  EXPECT_TRUE(record != nullptr && record->is_confirmed);
+}
+
+class IngestBacklogTest : public GapAttributionTest {
+ protected:
+  // The ingest's margin falls to zero in steps of `step`, and the subscriber misses 4 s.
+  void run_backlog(Duration step) {
+    const Instant start = now_;
+    for (Duration margin = config_->delay - 50ms; now_ < start + config_->delay + 1500ms; margin -= step) {
+      ingest_status_.feeds = {{.name = "feed", .margin = std::max<Duration>(margin, 0s)}};
+      run_for(RecordKeeper::kReviewInterval);
+    }
+    ingest_status_.feeds[0].margin = config_->delay - 50ms;
+    run_for(10s);
+    add_span(kNetwork, start.time_since_epoch() + config_->delay, start.time_since_epoch() + config_->delay + 4s, 80);
+  }
+};
+
+TEST_F(IngestBacklogTest, PacketsThatTheUplinkDoesNotCarryAreTheVenues) {
+  run_backlog(RecordKeeper::kReviewInterval);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 4);
+}
+
+TEST_F(IngestBacklogTest, ARequestForOldPacketsDoesNotChargeTheVenue) {
+  run_backlog(config_->delay);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 4);
+}
+
+TEST_F(GapAttributionTest, ARestartedLeaderRecordsNoEventOfAFeedThatWasRemovedOffAir) {
+  reload_config([](NetworkConfig& config) { config.feeds.push_back({"removed-feed", "stadium"}); });
+  run_for(5s);
+  const std::shared_ptr<const NetworkConfig> old_config = config_;
+  reload_config([](NetworkConfig& config) { config.feeds.pop_back(); });
+  keepers_.at("a-ingest").set_config(old_config);
+  run_for(5s);
+  start_node("a-gateway-0");
+  run_for(15s);
+  EXPECT_THAT(keepers_.at(viewer_).find_off_air_feeds(now_), IsEmpty());
+  EXPECT_THAT(create_view().unconfigured_feeds, IsEmpty());
+
+  // Only the second gateway learns that the feed is back.
+  keepers_.at("a-gateway-1").set_config(old_config);
+  run_for(5s);
+  EXPECT_THAT(create_view().unconfigured_feeds, ElementsAre("removed-feed"));
 }
 
 TEST_F(GapAttributionTest, ADeadEdgeIsNeverShownAsItsSubscribersFault) {

@@ -36,6 +36,10 @@ class DeliveryRecordsTest : public testing::Test {
     bool is_reporting = true;
     std::vector<DeliverySpan> closed_spans;
     std::optional<CertificateSummary> certificate{};
+    uint32_t host_id = 0;
+    std::string reason{};              // Of its current span.
+    bool has_two_failed_edges = true;  // In its kLastMile spans.
+    bool has_edge_shortage = true;     // In its kNetwork spans, its edge lacks the feed.
   };
   struct Message {
     std::string sender;
@@ -70,10 +74,36 @@ class DeliveryRecordsTest : public testing::Test {
   void add_subscriber(const std::string& client, const std::string& edge) {
     subscribers_.push_back({client, edge, subscribers_.size(), now_, now_ + random_.draw_duration(0s, 1s)});
   }
+  // Of a subscriber that has released the packets of "feed" up to `slot`.
+  std::optional<SpanAnchor> find_start_anchor(Instant slot) const {
+    const auto next = packets_.lower_bound(slot - config_->delay);
+    if (next == packets_.begin()) return std::nullopt;
+    return SpanAnchor{std::prev(next)->second, get_timestamp(slot - config_->delay)};
+  }
+  // Of one that releases a packet at `slot`.
+  std::optional<SpanAnchor> find_end_anchor(Instant slot) const {
+    const auto packet = packets_.find(slot - config_->delay);
+    if (packet == packets_.end()) return std::nullopt;
+    return SpanAnchor{{packet->second.epoch, packet->second.end - 1}, get_timestamp(packet->first)};
+  }
+  // The publisher's clock differs from the gateways'.
+  static WallTime get_timestamp(Instant time) { return kStart - 1h + time.time_since_epoch(); }
+  DeliverySpan create_current_span(const Subscriber& subscriber) const {
+    const std::vector<DeliverySpan>& closed = subscriber.closed_spans;
+    DeliverySpan span{static_cast<uint32_t>(closed.size()), subscriber.state, closed.empty() ? 0s : closed.back().end,
+                      now_ - subscriber.acceptance_time, subscriber.edge};
+    if (span.state > DeliveryState::kDelivering)
+      span.start_anchor = find_start_anchor(subscriber.acceptance_time + span.start);
+    span.reason = subscriber.reason;
+    span.has_two_failed_edges = subscriber.has_two_failed_edges;
+    return span;
+  }
   void start_span(Subscriber& subscriber, DeliveryState state) const {
-    std::vector<DeliverySpan>& closed = subscriber.closed_spans;
-    closed.push_back({static_cast<uint32_t>(closed.size()), std::exchange(subscriber.state, state),
-                      closed.empty() ? 0s : closed.back().end, now_ - subscriber.acceptance_time, subscriber.edge});
+    DeliverySpan span = create_current_span(subscriber);
+    if (state == DeliveryState::kDelivering) span.end_anchor = find_end_anchor(now_);
+    subscriber.closed_spans.push_back(span);
+    subscriber.state = state;
+    subscriber.reason.clear();
   }
   ClockReading get_time() const { return {now_, kStart + now_.time_since_epoch()}; }
   bool is_lost() { return random_.draw_fraction() < loss_fraction_; }
@@ -86,8 +116,10 @@ class DeliveryRecordsTest : public testing::Test {
     const std::vector<DeliverySpan>& closed = subscriber.closed_spans;
     DeliveryReport report{
         subscriber.id, "feed", age, false, {closed.end() - std::min(std::ssize(closed), ptrdiff_t{2}), closed.end()}};
-    report.spans.push_back({static_cast<uint32_t>(closed.size()), subscriber.state,
-                            closed.empty() ? 0s : closed.back().end, age, subscriber.edge, 1, bytes});
+    report.host_id = subscriber.host_id;
+    DeliverySpan& span = report.spans.emplace_back(create_current_span(subscriber));
+    span.released_packets = 1;
+    span.released_bytes = bytes;
     forward_report(subscriber, encode_message(report));
   }
   void forward_report(const Subscriber& subscriber, const Buffer& report) {
@@ -115,13 +147,32 @@ class DeliveryRecordsTest : public testing::Test {
     subscribers_[acknowledgement.subscription_id].report_time = now_;
   }
 
-  // Keeps each publisher's activity in step with its state.
-  const std::vector<PublisherStatus>& update_publishers() {
+  // Keeps each publisher's activity in step with its state. A sending one has a packet at each step.
+  virtual void update_publishers() {
     for (auto& [feed, state, activity] : publishers_) {
-      if (state == PublisherState::kSending) activity.note_packets(now_, now_);
       if (state == PublisherState::kStopped && !activity.end_time) activity.end_time = now_;
+      if (state != PublisherState::kSending) continue;
+      activity.note_packets(now_, now_);
+      const EpochId epoch{activity.run_id ^ hash_text(feed)};
+      const Sequence sequence = activity.segments.empty() ? 0 : activity.segments.back().range.end;
+      if (activity.segments.empty() ||
+          now_ - activity.segments.back().first_time - activity.segments.back().duration > kEncoderTimeout) {
+        if (activity.segments.size() == PublisherActivity::kMaxSegmentCount)
+          activity.segments.erase(activity.segments.begin());
+        activity.segments.push_back({epoch, {sequence, sequence}, get_timestamp(now_), 0s, now_});
+      }
+      activity.segments.back().range.end = sequence + 1;
+      activity.segments.back().duration = now_ - activity.segments.back().first_time;
+      if (feed == "feed") packets_[now_] = {epoch, sequence + 1};
     }
-    return publishers_;
+  }
+
+  virtual NodeStatus get_node_status(const std::string& name) const {
+    if (name == "a-ingest") return ingest_status_;
+    const bool lacks_feed = std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
+      return subscriber.state == DeliveryState::kNetwork && subscriber.has_edge_shortage && subscriber.edge == name;
+    });
+    return {.feeds = {{.name = "feed", .margin = lacks_feed ? 0s : config_->delay}}};
   }
 
   // Adds what the viewer shows meanwhile to seen_outages_.
@@ -131,13 +182,16 @@ class DeliveryRecordsTest : public testing::Test {
         if (now_ >= subscriber.report_time) send_report(subscriber);
       }
       for (const Message& message : std::exchange(messages_, {})) deliver_message(message);
+      update_publishers();
       if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
-      for (auto& [name, keeper] : keepers_)
+      for (auto& [name, keeper] : keepers_) {
+        keeper.review_supply(now_, get_node_status(name), now_);
         keeper.review(get_time(),
-                      name == "a-ingest"    ? update_publishers()
+                      name == "a-ingest"    ? publishers_
                       : name == "c-archive" ? archive_publishers_
                                             : std::vector<PublisherStatus>{},
                       false, links_[name]);
+      }
       for (const std::string& outage : list_outages()) seen_outages_.insert(outage);
     }
   }
@@ -172,6 +226,8 @@ class DeliveryRecordsTest : public testing::Test {
   std::vector<Subscriber> subscribers_;
   std::vector<PublisherStatus> publishers_{{"feed", PublisherState::kSending}};
   std::map<std::string, std::vector<LinkStatus>> links_;  // By node.
+  std::map<Instant, StreamPosition> packets_;             // Of "feed", by their times: the position after each.
+  NodeStatus ingest_status_;
   std::vector<Message> messages_;
   double loss_fraction_ = 0;
   std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };

@@ -1,6 +1,4 @@
 // Restarts, late peers and faulty clients neither change nor displace stored records.
-#include <gtest/gtest-spi.h>
-
 #include "tests/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
@@ -85,7 +83,6 @@ TEST_F(RecordRetentionTest, ReconnectingDoesNotRenewAClientsAllowance) {
   EXPECT_LT(gateway.get_ledger().get_size(), 31'000);
 }
 
-// Open bug: a limit on the total would also refuse the true records of a subscriber whose link keeps failing.
 TEST_F(RecordRetentionTest, AClientThatKeepsReconnectingStopsAddingRecords) {
   RecordKeeper& gateway = keepers_.at("a-gateway-1");
   uint64_t id = 0;
@@ -99,16 +96,38 @@ TEST_F(RecordRetentionTest, AClientThatKeepsReconnectingStopsAddingRecords) {
   };
   const size_t first_count = add_records();
   run_for(10s);
-  const size_t added_count = add_records() - first_count;
-  EXPECT_LE(added_count, 10 * 5 + 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(added_count, 0), "added_count");
+  EXPECT_EQ(add_records(), first_count);
 }
 
-// Open bug: only the subscriber knows what it has released.
+TEST_F(RecordRetentionTest, BeyondItsDailyQuotaAConnectionAddsThreeRecordsAMinute) {
+  Ledger ledger;
+  SubscriptionRecorder recorder(ledger, "a", [](const std::string&, const Buffer&) {});
+  uint64_t id = 0;
+  const auto add_records = [&](Duration duration, uint64_t connection_count) {
+    const size_t previous_count = ledger.get_size();
+    for (const Instant end = now_ + duration; now_ < end; now_ += 250ms) {
+      for (uint64_t peer = 0; peer < connection_count; ++peer) {
+        const Buffer report = encode_message(DeliveryReport{++id, "feed", 1s, true, {{}}});
+        recorder.receive_batch(get_time(), *config_, "a-edge", {{{PeerId{peer}, "faulty", 0s, report}}}, false);
+      }
+    }
+    return ledger.get_size() - previous_count;
+  };
+  EXPECT_NEAR(static_cast<double>(add_records(6min, 100)), 100'000, 6000);
+  EXPECT_NEAR(static_cast<double>(add_records(10min, 1)), 30, 1);
+}
+
+// Only the subscriber knows what it has released.
 TEST_F(RecordRetentionTest, AClientCannotChargeAHealthyNetworkWithAGap) {
+  subscribers_[1].has_edge_shortage = false;
+  for (const DeliveryState state : {DeliveryState::kNetwork, DeliveryState::kVenue, DeliveryState::kBetweenEpochs}) {
+    start_span(subscribers_[1], state);
+    run_for(5s);
+  }
   start_span(subscribers_[1], DeliveryState::kNetwork);
+  subscribers_[1].reason = "cpu_saturated";
   run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_causes("far"), IsEmpty()), "network");
+  EXPECT_THAT(list_causes("far"), ElementsAre("unknown"));
 }
 
 TEST_F(RecordRetentionTest, ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn) {

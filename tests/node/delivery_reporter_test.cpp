@@ -184,6 +184,32 @@ TEST_F(DeliveryReporterTest, DoesNotBlameTheNetworkForTheSubscriptionLimit) {
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost));
 }
 
+TEST_F(DeliveryReporterTest, RecordsTheReasonOfEachSuspension) {
+  for (const char* reason : {"uplink_saturated", "cpu_saturated", "receiver_saturated"}) {
+    reporter_.on_suspended(now_, reason);
+    run_for(2s, false);
+    EXPECT_EQ(last_report_.spans.back().reason, reason);
+  }
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kNetwork, kLastMile));
+}
+
+TEST_F(DeliveryReporterTest, SummarizesItsGapsWhileManySpansAreUnacknowledged) {
+  constexpr uint64_t kGapCount = 300;
+  for (uint64_t count = 0; count < kGapCount; ++count) {
+    reporter_.on_gap(now_, kEpoch, {0, 1});
+    run_for(2s);
+  }
+  const std::vector<DeliverySpan> spans = reporter_.create_unsent_report(now_, {}).value().report.spans;
+  EXPECT_LT(spans.size(), 64 + 2 * 10 + 2);
+  DeliverySpan total;
+  for (const DeliverySpan& span : spans) {
+    total.gap_packets += span.gap_packets;
+    total.released_bytes += span.released_bytes;
+  }
+  EXPECT_EQ(total.gap_packets, kGapCount);
+  EXPECT_EQ(total.released_bytes, released_bytes_);
+}
+
 TEST_F(DeliveryReporterTest, BlamesTheVenueForALostSignalThatLeftNoGap) {
   reporter_.on_signal_changed(now_, false);
   run_for(2s, false);

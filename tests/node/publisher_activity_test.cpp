@@ -1,6 +1,4 @@
 // What an ingest knows of a real publisher after exits, cuts and restarts.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -58,6 +56,22 @@ TEST_F(PublisherActivityTest, APublisherWithNothingToDrainWaitsForTheAcknowledge
   EXPECT_TRUE(std::ranges::all_of(get_ingest_status(kIngest0).links, &LinkStatus::is_healthy));
 }
 
+TEST_F(PublisherActivityTest, AnIngestLearnsOfASilenceThatItDidNotWitness) {
+  encode_for(2s);
+  cut_off(kMain);
+  encode_for(1s);
+  network_.run_for(1500ms);
+  encode_for(1s);
+  cut_links_.clear();
+  encode_for(3s);
+  const std::vector<AirSegment> segments = get_ingest_status(kIngest0).publishers.at(0).activity.segments;
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_EQ(segments[0].range.end, segments[1].range.begin);
+  EXPECT_NEAR(to_seconds(segments[0].duration), 3, 0.05);
+  EXPECT_NEAR(to_seconds(segments[1].first_timestamp - segments[0].first_timestamp), 4.5, 0.05);
+  EXPECT_NEAR(to_seconds(segments[1].first_time - segments[0].first_time), 4.5, 0.05);
+}
+
 TEST_F(PublisherActivityTest, AnExitAfterAnInputErrorIsAnOutage) {
   encode_for(1s);
   exit_publisher(true);
@@ -111,6 +125,13 @@ class UnairedEndTest : public StandbyTest {
     EXPECT_TRUE(input.is_standby && !input.end_time);
     EXPECT_LT(network_.get_time() - input.last_packet_time.value_or(kLongAgo), 200ms);
   }
+  std::vector<PublisherActivity> list_standbys() const {
+    std::vector<PublisherActivity> standbys;
+    for (const PublisherStatus& publisher : get_ingest_status(kIngest0).publishers) {
+      if (publisher.state == kStandingBy) standbys.push_back(publisher.activity);
+    }
+    return standbys;
+  }
   static bool is_end_offered(const PublisherHost& host) {
     const std::optional<UnairedInput>& input = host.publication->unaired_input;
     return input && input->end_time;
@@ -134,9 +155,10 @@ TEST_F(UnairedEndTest, AStandbyThatLostTheIngestsFirstOffersItsInput) {
   disconnect_ingests();
   finish_publisher(main_);
   expect_standby_input_offered();
-  ASSERT_TRUE(main_.publication->unaired_input);
-  // Open bug: this end counts if the standby reaches no archive either.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_end_offered(main_)), "is_end_offered");
+  // If the standby reaches no archive either, the gateways learn from the ingests that it was lost with input.
+  const PublisherActivity standby = list_standbys().at(0);
+  EXPECT_FALSE(standby.end_time);
+  EXPECT_LT(standby.heard_time.value() - standby.standby_input_time.value(), 200ms);
 }
 
 TEST_F(UnairedEndTest, TwoPublishersThatEndDuringTheOutageOfferAnEnd) {
@@ -177,7 +199,7 @@ TEST_F(UnairedEndTest, AStandbyOffersTheInputAfterABreakAsANewRun) {
   EXPECT_GT(second_input.first_packet_time.value() - first_input.last_packet_time.value(), 19s);
 }
 
-TEST_F(UnairedEndTest, AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIsLost) {
+TEST_F(UnairedEndTest, AStandbyWithoutInputReportsItsEndOnlyToTheIngests) {
   start_standby();
   network_.run_for(5s);
   finish_publisher(standby_);
@@ -187,8 +209,10 @@ TEST_F(UnairedEndTest, AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIs
   start_publisher(standby_);
   network_.run_for(5s);
   finish_publisher(standby_);
-  // Open bug: a standby cannot tell whether it is the feed's last publisher.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_end_offered(standby_)), "is_end_offered");
+  network_.run_for(200ms);
+  // PublisherPairTest shows how the gateways decide whether it was the feed's last publisher.
+  EXPECT_FALSE(is_end_offered(standby_));
+  EXPECT_TRUE(list_standbys().back().end_time);
 }
 
 TEST_F(UnairedEndTest, AStandbyOffersNothingOnceTheActivePublisherIsHeardAgain) {

@@ -1,0 +1,122 @@
+"""Delivery records name a party only on evidence, and the totals of earlier releases stay as they were billed."""
+
+import json
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from live_feed import Subscription
+from local_network import read_events, run_feedrelay, wait_until
+from test_feed_end import wait_for_feed_state, wait_for_view
+
+SAMPLES_DIRECTORY = Path(__file__).parent / "samples"
+ADMIN_PORT = 15002
+STANDBY_PORT = 15001
+
+
+def select_known_keys(value, expected):
+    """Returns `value` without the keys that `expected`, a document of an earlier release, lacks."""
+    if isinstance(value, dict) and isinstance(expected, dict):
+        return {key: select_known_keys(value[key], expected[key]) for key in expected}
+    if isinstance(value, list) and len(value) == len(expected):
+        return [select_known_keys(*pair) for pair in zip(value, expected)]
+    return value
+
+
+def read_totals(network, client):
+    clients = json.loads(network.fetch_admin_page("gateway-west", "/report"))["clients"]
+    return next((totals for totals in clients if totals["client"] == client), None)
+
+
+def read_health(network):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{network.host}:{ADMIN_PORT}/health", timeout=5) as response:
+            return response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+
+
+def test_records_of_commit_7e57dec_keep_their_totals_and_causes(network):
+    sample_directory = SAMPLES_DIRECTORY / "records-7e57dec"
+    shutil.copytree(
+        sample_directory,
+        network.directory / "archive-east.data/delivery",
+        ignore=shutil.ignore_patterns("README", "*.json"),
+    )
+    network.start_nodes("archive-east")
+    for expected in json.loads((sample_directory / "reports.json").read_text()):
+        options = ["--from", expected["from"], "--to", expected["to"], "--format", "json"]
+        report = json.loads(run_feedrelay("report", "--config", network.config_path, *options).stdout)
+        assert select_known_keys(report, expected) == expected
+        assert {client["unknown_seconds"] for client in report["clients"]} == {0}
+
+
+def test_a_killed_duplicate_subscriber_ends_and_is_no_gap(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    Subscription(network, "duplicate", profile_path=live_feed.profile_path).start_subscriber().wait_for_packets(300)
+    network.stop_process("duplicate", signal.SIGKILL)
+    wait_for_view(network, lambda view: view["subscriptions"] == 1, "the duplicate is silent")
+    wait_for_view(network, lambda view: view["state"] == "on_air", "the duplicate has ended")
+    totals = read_totals(network, "holder")
+    assert totals["gap_seconds_by_cause"]["unreported"] == 0
+    assert 8 <= totals["unknown_seconds"] < 15
+
+
+def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    url = f"srt://{network.host}:15003"
+    options = ["--profile", network.grant_profile("site", "--region", "west", "--feeds", "*"), "--feed", "feed-0"]
+    options += ["--output", f"{url}?mode=listener", "--admin", f"{network.host}:{ADMIN_PORT}"]
+    network.start_process("site", "subscribe", *options)
+    decoder_path = network.directory / "decoder.bin"
+
+    def has_output_outage(view):
+        return any(problem.get("cause") == "output" and problem["clients"] == ["site"] for problem in view["problems"])
+
+    with open(decoder_path, "wb") as output:
+        network.processes["decoder"] = subprocess.Popen(["srt-live-transmit", "-q", url, "file://con"], stdout=output)
+    wait_until(lambda: decoder_path.stat().st_size > 500_000, "the decoder receives the feed")
+    wait_for_view(network, lambda view: not has_output_outage(view), "the output works")
+    network.stop_process("decoder")
+    wait_for_view(network, has_output_outage, "the output is an outage")
+    assert "output 0 has no receiver" in read_health(network)
+    wait_until(lambda: read_totals(network, "site")["gap_seconds_by_cause"]["output"] > 1, "the gap grows")
+    gaps = json.loads(network.fetch_admin_page("gateway-west", "/report?client=site"))["gaps"]
+    assert {gap["reason"] for gap in gaps if gap["cause"] == "output"} == {"no_receiver"}
+
+
+def test_a_lost_feed_ends_when_both_publishers_have_exited_as_standbys(network, live_feed):
+    network.start_nodes()
+    command = ["publish", "--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
+
+    def start_publisher(name, port, *options):
+        events_path = network.directory / f"{name}.jsonl"
+        events_path.unlink(missing_ok=True)
+        options += ("--input", f"udp://{network.host}:{port}", "--spool-dir", network.directory / f"{name}-spool")
+        network.start_process(name, *command, *options, "--events", events_path)
+        wait_until(lambda: read_events(events_path, "ready"), f"{name} is ready")
+
+    start_publisher("main", live_feed.input_port)
+    start_publisher("standby", STANDBY_PORT, "--standby")
+    threading.Thread(target=live_feed.send_packets, daemon=True).start()
+    wait_for_feed_state(network, "flowing")
+    live_feed.is_silent = True
+    for name in ("standby", "main"):
+        network.stop_process(name, signal.SIGKILL)
+    wait_for_feed_state(network, "publisher_lost")
+    for name, port, expected_state in [
+        ("standby", STANDBY_PORT, "publisher_lost"),
+        ("main", live_feed.input_port, "off_air"),
+    ]:
+        start_publisher(name, port, "--standby")
+        assert network.stop_process(name) == 0
+        time.sleep(2)  # The gateways have heard of the exit.
+        wait_for_feed_state(network, expected_state)
