@@ -36,6 +36,8 @@ constexpr CounterField kCounterFields[] = {
     {"gap_packets", "Packets reported as gaps.", &DeliveryCounters::gap_packets},
     {"blocked_packets", "Packets in gaps because the output was blocked.", &DeliveryCounters::blocked_packets},
     {"dropped_packets", "Released packets that the output gave up for a receiver.", &DeliveryCounters::dropped_packets},
+    {"certain_drops", "Released packets that the output gave up unacknowledged.", &DeliveryCounters::certain_drops},
+    {"possible_drops", "Further packets that an SRT decoder may have given up.", &DeliveryCounters::possible_drops},
     {"late_packets", "Packets in gaps that had arrived, but were not released on time.",
      &DeliveryCounters::late_packets},
     {"unread_packets", "Packets that no receiver was connected for.", &DeliveryCounters::unread_packets},

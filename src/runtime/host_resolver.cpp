@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <functional>
 #include <iterator>
 
 #include "runtime/file_descriptor.h"
@@ -27,7 +28,7 @@ Result<std::vector<SocketAddress>> list_addresses(const std::string& host, int f
   }
   freeaddrinfo(entries);
   // Most encoders and decoders listen on nothing but IPv4.
-  std::ranges::stable_partition(addresses, &SocketAddress::is_ipv4);
+  std::stable_partition(addresses.begin(), addresses.end(), std::mem_fn(&SocketAddress::is_ipv4));
   return addresses;
 }
 

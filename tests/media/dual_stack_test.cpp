@@ -20,8 +20,8 @@ class DualStackTest : public testing::Test {
   bool enter_namespaces() {
     if (!enter_network_namespace("--mount")) return false;
     std::ofstream(hosts_file_.path) << "10.0.1.1 peer.test\nfd00:5::2 peer.test\n";
-    EXPECT_TRUE(run_shell(fmt::format("mount --bind {} /etc/hosts && ip address add fd00:5::2/128 dev lo nodad",
-                                      hosts_file_.path)));
+    EXPECT_TRUE(run_shell(
+        fmt::format("mount --bind {} /etc/hosts && ip address add fd00:5::2/128 dev lo nodad", hosts_file_.path)));
     return true;
   }
 
