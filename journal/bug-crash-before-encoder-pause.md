@@ -11,3 +11,5 @@
 **Test.** `EncoderPauseTest`.
 
 **Cost.** If the standby's input fails just when the active publisher is cut off for over two timeouts, the standby takes over, and that dropout does not air.
+
+A replay has that dropout: `test_a_replay_fills_the_dropout_of_a_standby_that_took_over_from_a_frozen_publisher`.

@@ -4,4 +4,10 @@
 
 **How it shows.** A paused publisher is replaced, the feed slows to 1% of its rate, and the successor is killed. Subscribers release every payload, but report a gap of one packet of the first epoch.
 
-**Still open.** The cause is not traced. `scenarios.expected_failures/false-gap-after-second-takeover` shows it.
+**Cause.** The release buffer was suspected, wrongly. The resumed publisher had lost input in its pause, and on so slow a feed that loss still spoiled its
+fingerprint seconds later. So it took over at a keyframe: the first one after the checkpoint's estimated time. That was its own copy of the checkpoint's packet,
+which had aired, and whose slot had passed.
+
+**Fix.** A checkpoint has its payload's hash. If that payload is at or after the chosen keyframe, the takeover continues after it.
+
+**Test.** `tests/lab_simulate/regressions/false-gap-after-second-takeover.toml`.

@@ -1,4 +1,4 @@
-# Open: a handover between publishers without a common ingest repeats packets
+# A handover between publishers without a common ingest repeated packets
 
 **Found by** a unit test for [the refused successor](bug-successor-refused-while-predecessor-stops.md). It does not depend on that
 fix, and has been seen only in virtual time.
@@ -11,3 +11,5 @@ fix, and has been seen only in virtual time.
 **Attempt.** None yet.
 
 **Test.** `StoppingPublisherTest.ASuccessorAtAnotherIngestWaits` has the expected failure for the repeats, and checks that no payload is lost.
+
+**Fixed since.** The likely cause was right. `ActivePublisher` now carries the final packet, so it arrives in the message that frees the feed.

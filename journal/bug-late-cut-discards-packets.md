@@ -14,3 +14,5 @@ Without such a copy it skips no packet whose slot is over 250 ms later (`takeove
 **Still open.** If the standby's input is earlier, the slots of its next packets have passed by that lead, and they are reported as a gap.
 
 **Tests.** `LateTakeoverTest.*`.
+
+**Since then** a standby with an earlier copy does not take over without a gateway (`EarlierCopyTest`). The gap remains if both sides of a partition have one.

@@ -1,4 +1,4 @@
-# Open: looped inputs that differ by over half of a period repeat or omit a pass
+# Limit: looped inputs that differ by over half of a period repeat or omit a pass
 
 **Found by** reading the fix of [bug-restart-skips-short-loop.md](bug-restart-skips-short-loop.md).
 
@@ -10,3 +10,5 @@
 The successor now chooses by whether its input began before the predecessor's end.
 
 **Test.** `OverlappingLoopTest.ACopyThatIsLaterByOverAPeriodRepeatsNoPass` is expected to fail.
+
+**Signal.** Every join in a recognized loop is `estimated`. The test is now `ACopyThatIsLaterByOverAPeriodJoinsAsEstimated`, and passes.

@@ -1,4 +1,4 @@
-# Paired publishers repeat passes of a loop if both inputs lose datagrams
+# Paired publishers repeated passes of a loop if both inputs lost datagrams
 
 **Found by** the independent check of the fixes (model-run).
 
@@ -10,3 +10,5 @@ Replay repeated whole passes too, and exited with 0. Without the loop or the los
 **Open.** No fix was attempted.
 
 **Test.** `StandbyTest.RepeatsNoPassOfALoopIfBothInputsLoseDatagrams` (expected failure) covers the live output.
+
+**Fixed since.** The guess was right: without `input_incomplete` takeovers nothing repeats. They now need an `exact` join. The cost is that a loop's input losses stay unfilled live.

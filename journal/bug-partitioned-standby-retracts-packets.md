@@ -23,3 +23,5 @@ They are reported as a gap, and saved. No fix was attempted. `GatewayWaitTest.AT
 
 In that test's network, outages of 1.775 to 2.2 s also cost 17 to 48 packets without a pause of the encoder, at 10 of 18 durations. That cause was not traced, and has no test.
 The test uses a duration at which only the pause causes a loss.
+
+**Fixed since** for another stream and for an earlier copy: those wait for a gateway too, and record meanwhile ([epoch-links.md](epoch-links.md)).

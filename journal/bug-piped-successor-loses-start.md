@@ -14,3 +14,6 @@ Without that time, 0.4 s without a reply still lost the start, as the independen
 **Cost.** A live writer's stream is later by the wait, and the writer blocks after 1 MiB.
 
 **Limit.** A pipe is still read if no ingest has replied within 200 ms of the start, or later for about 2 s.
+
+**Since then** such input is always saved, with the role `pending`, and a replay returns it or names it with status 4. Before, it was discarded if the
+acceptance came within 500 ms. Test: `test_a_replay_has_or_names_the_start_of_a_pipe_that_was_read_before_any_ingest_replied`.

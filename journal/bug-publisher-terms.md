@@ -13,6 +13,6 @@ While no gateway reaches both ingests, both publishers air. Each side sees exact
 air.
 
 **Test.** `SuccessionTest.TheLaterPublisherStaysAloneAfterAPartition`, `ARivalAtAnotherIngestIsRefused`,
-`AReplacedPublisherThatOutlivesItsSuccessorStartsAnEpoch`, `ReturnTest`. Expected to fail: `SuccessionTest.OnlyOnePublisherAirsInAPartition`.
+`AReplacedPublisherThatOutlivesItsSuccessorStartsAnEpoch`, `ReturnTest`. `test_a_replay_reports_two_publishers_that_aired_in_a_partition` shows the signal of that limit.
 
 **Cost.** Four small reports per second, feed and ingest.

@@ -23,3 +23,5 @@ Test: `HandoverTest.AReplacedPublisherRepairsThePacketsThatItHeldAtItsOutage`.
 **No gap is possible after the successor's first slot.** A gap is an exact range, reported before the next release. Take two runs in which the cut-off
 publisher's encoder stops at different times before the successor's start. Until that publisher returns, every node receives the same messages in both, so one
 of the two ranges would be wrong. Waiting for it would make the successor's packets late.
+
+**Signal.** `epoch_changed` now has `tail_unknown`. Test: `HandoverTest.ReportsAnUnknownTailIfThePredecessorReturnsAfterTheFirstSlotOfItsSuccessor`.

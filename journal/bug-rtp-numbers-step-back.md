@@ -35,3 +35,5 @@ epoch ID now select the SSRC. An epoch that continues a position inherits them, 
 (`RtpNumbering.AgreesWithALaterSubscriberAfterAStepBack`). The offset remains within one SSRC, for the moment until a successor skips the numbers that its predecessor
 has repaired; without it a decoder would discard those packets. One draw in 256 repeats the SSRC, and then behaves as before. ffmpeg ignores the SSRC, so it now
 discards packets after a jump back. Walking forward to the right number in steps below 3,000 would have spared it that, at the price of 22 false losses and 5 s of disagreement; it was not built.
+
+**From the spool.** If no ingest knows a predecessor, the numbers continue after the spool's last packet (`RtpSequenceNumbersContinueIfTheGatewayRestartsToo`).

@@ -18,3 +18,6 @@ Expected to fail: `BackupEncoderTest.RecordsWhatAPublisherThatDiesInAnOutageDoes
 **Considered for another stream.** The standby could keep its recording back, and discard it if the same publisher is heard again. After a mere restart
 of that publisher, the replay would then hold the whole outage twice in place of a short hole. Filling only the holes needs a mark in the stored epoch,
 and a rule for it in the replay's merge. Neither is built.
+
+**Fixed since.** [Epoch links](epoch-links.md) are that mark, so every standby records. One that starts in an outage, or is stopped within its first delay, now does too.
+Test: `test_a_backup_encoder_fills_an_ingest_outage_in_which_the_active_publisher_dies`.

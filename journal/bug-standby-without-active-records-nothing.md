@@ -19,3 +19,5 @@ With another stream, the replay then begins with what the standby received befor
 
 **Limit.** A publisher that has died, or has stopped without a packet, counts as running for the delay plus 1.5 s.
 A standby that has had under 1.5 s of contact with an ingest, and has heard of no publisher, does not record either.
+
+**Since then** such a recording has the role `standby`, which tells a replay that it did not air, and a standby records however short its contact was.

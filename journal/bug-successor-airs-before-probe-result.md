@@ -28,3 +28,5 @@ retransmit after 100 ms.
 - The overlap is mostly padding. A match of padding or of a single table would also discard the start of another stream, so it does not count.
 - The ingest that has the overlap dies with the predecessor. That repeated it in 4 of 28 runs, and in 8 before the fix. No other ingest can answer the probe.
   No fix was attempted. Its test is `AnOverlapAirsOnceIfThePredecessorsIngestFails`.
+
+**Fixed since** by [anchor lists](anchor-lists.md), which every ingest keeps, whether or not it is pulled. All tests of `RepeatedOverlapTest` pass.

@@ -29,3 +29,5 @@ packets, if that payload is unique in at least 0.5 s. The successor then still h
 
 **Still open.** A copy that is later by about the delay or more: `ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload` is expected
 to fail. That needs fingerprints of every packet beyond its slot, and so a decryption of all feeds at all times. A standby recognizes such a copy.
+
+**Fixed since** by [anchor lists](anchor-lists.md), up to a lag of 30 s. "That needs a decryption of all feeds" was wrong: the publisher has the plaintext, and can list digests.

@@ -1,4 +1,4 @@
-# Open: a successor with a later copy repeats its overlap live if the ingests reply late
+# A successor with a later copy repeated its overlap live if the ingests replied late
 
 **Found by** the independent final test (model-run).
 
@@ -15,3 +15,6 @@ and all input airs. It may explain the repeated overlaps in 2 of about 50 handov
 A longer wait for the result costs the slots of an input that is no copy. An index that is built when a publisher ends would remove the first cause, at the cost of a decryption at every end.
 
 **Tests.** `RepeatedOverlapTest.AnOverlapAirsOnceAfterALateAcceptance` and `RepeatedOverlapTest.AnOverlapAirsOnceAfterALateProbeResult` are expected to fail.
+
+**Fixed since** by [anchor lists](anchor-lists.md), which outlast the packets, so a late acceptance finds the overlap. What remains is an input that starts after the acceptance while no
+ingest answers: it has to air unchecked or miss its slots. `HandoverTest.ASuccessorWhoseProbesGetNoAnswerReportsAnEstimatedJoin` shows the signal.

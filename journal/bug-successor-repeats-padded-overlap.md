@@ -1,4 +1,4 @@
-# Open: a successor repeats a short overlap of a padded stream live
+# A successor repeated a short overlap of a padded stream live
 
 **Found by** the independent final test (model-run).
 
@@ -14,3 +14,6 @@ unique, which padding is not, and that is among the last four packets.
 A match by padding alone can discard new payloads ([bug-padding-taken-for-later-copy.md](bug-padding-taken-for-later-copy.md)).
 
 **Tests.** `RepeatedOverlapTest.AnOverlapAirsOnceIfPaddingDelaysTheFirstProbe` and `RepeatedOverlapTest.AnOverlapThatBeginsWithPaddingAirsOnce` are expected to fail.
+
+**Fixed since** by [anchor lists](anchor-lists.md): a probe is a single payload, so one datagram with a PCR in the overlap suffices. An overlap of only padding
+still airs twice, as an `estimated` join. A second cause was the rule for a file that is published again: both inputs began with a null datagram.

@@ -53,8 +53,6 @@ if(NOT FEEDRELAY_SANITIZERS)
     set_tests_properties(scenarios.expected_failures/${name} PROPERTIES PASS_REGULAR_EXPRESSION
                          " max_[a-z_]+ is ")
   endforeach()
-  set_tests_properties(scenarios.expected_failures/false-gap-after-second-takeover
-                       PROPERTIES PASS_REGULAR_EXPRESSION "invalid_gap at")
 
   # Open bugs of only some seeds. xargs stops at the first failure.
   function(add_seed_search_test name path failure)

@@ -395,6 +395,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
                   info.heartbeat, info.clock_offset,   info.clock_round_trip};
     entry.info.clock_error = info.clock_error;
     entry.info.cut = info.cut;
+    entry.info.join_flags = info.join_flags;
     if (!announcer_.is_known_to_peer(info.id)) {
       entry.info.age_ms = info.age_ms;
       entry.info.inherited_cut = info.inherited_cut;

@@ -1,11 +1,14 @@
 // Recognizes a successor's input as a later copy of the stream that its predecessor has aired. The successor sends
-// probes of its input, and the ingests look for them among the predecessor's packets.
+// probes of its input, and the ingests look for them among the predecessor's anchors.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "node/digest_log.h"
 #include "node/handover.h"
 #include "node/publisher_session.h"
 
@@ -13,34 +16,42 @@ namespace feedrelay {
 
 class CopyDetector {
  public:
-  // Takes all input from the publisher's start.
-  void add_input(Instant now, const PublisherInput& input, uint64_t fingerprint);
-  // Empty until the input has a whole fingerprint.
-  std::optional<InputProbes> get_probes() const;
-  void review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions);
+  // Takes all input from the publisher's start. `hash` is that of hash_payload.
+  void add_input(Instant now, Instant arrival_time, uint64_t hash);
+  // For a request that is sent at `now`. Empty before the first input.
+  std::optional<DigestList> list_probes(Instant now) const;
+  void review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions, Duration delay);
 
-  // True until the ingests have answered a probe, or have had the time to. The timeout is longer with
-  // `has_recent_predecessor`, when an ingest may still hold the predecessor's packets.
-  bool is_pending(Instant now, Duration delay, bool has_recent_predecessor) const;
-  bool is_answered() const { return is_answered_; }
-  bool has_match() const { return match_count_ > 0; }
-  // Adds the lag of a copy to `last`, the predecessor's last payload. Empty if the input is not known to be a copy.
-  std::optional<BoundaryPayload> find_boundary(const InputHistory& history, BoundaryPayload last) const;
+  // True while it is open whether the input is a copy of what the predecessor has aired until `end_time`, for at most a
+  // third of `delay`.
+  bool is_pending(Instant now, Instant end_time, Duration delay) const;
+  // True if the input is known to repeat nothing that the predecessor has aired, unless it contains its last payloads.
+  bool is_other_input(Instant end_time, Duration delay) const;
+  // Sets what the ingests have found in `last`, the predecessor's last payload.
+  void describe_copy(BoundaryPayload& last) const;
+  // True if probes have matched for longer than two encoders emit equal datagrams.
+  bool is_confirmed() const { return is_confirmed_; }
 
  private:
-  std::optional<Instant> first_input_time_;
-  FirstPacket first_payload_;
-  uint64_t payload_hash_ = 0;
-  size_t run_count_ = 0;  // Of identical payloads, until the first probe.
-  std::optional<InputProbe> first_probe_;
-  InputProbe newest_probe_;
+  struct Match {
+    Instant first_time;  // The arrival times of the matching probes.
+    Instant last_time;
+    Duration lag{};
+  };
 
-  bool is_answered_ = false;
-  bool has_current_match_ = false;
-  size_t match_count_ = 0;
-  Instant match_time_ = kLongAgo;  // Of the newest probe that an ingest has found.
-  Instant miss_time_ = kNever;     // Of the first probe after that one that no ingest has found.
-  Duration copy_lag_{};
+  void apply_result(const ProbeResult& result, Duration delay);
+
+  std::optional<Instant> first_input_time_;
+  Instant first_arrival_time_ = kNever;
+  DigestLog probes_;  // Those without an answer. Input is skipped while they fill a request.
+  absl::flat_hash_set<uint64_t> probed_hashes_;
+
+  bool has_no_anchors_ = false;         // All ingests have said so.
+  std::optional<Instant> anchor_time_;  // As in ProbeResult, the newest of all ingests.
+  Duration max_lag_{};
+  Instant answered_time_ = kLongAgo;  // The arrival time of the newest probe with an answer.
+  std::optional<Match> match_;
+  bool is_confirmed_ = false;
 };
 
 }  // namespace feedrelay

@@ -8,6 +8,7 @@ void EpochLinker::start_epoch(EpochId epoch, Sequence first_sequence) {
   unlinked_epochs_.clear();
   role_ = EpochRole::kPending;
   handover_.reset();
+  early_flags_ = {};
   begin_record(epoch, first_sequence);
 }
 
@@ -70,7 +71,7 @@ void EpochLinker::record_link() {
 
 // A subscriber that changes to an epoch without a parent comes from one that the publisher did not know.
 JoinFlags EpochLinker::get_join_flags() const {
-  return handover_ && handover_->parent ? JoinFlags(handover_->join, handover_->is_parent_complete) : JoinFlags();
+  return handover_ && handover_->parent ? JoinFlags(handover_->join, handover_->is_parent_complete) : early_flags_;
 }
 
 }  // namespace feedrelay

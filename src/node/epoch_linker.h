@@ -34,6 +34,8 @@ class EpochLinker {
   void raise_role(EpochRole role);
   // The current epoch, a standby's recording, has the stream of the active publisher.
   void mark_same_stream() { publication_.epochs[epoch_].is_same_stream = true; }
+  // Subscribers may enter the current epoch before its handover is decided. The argument is as in JoinFlags.
+  void announce_parent(bool is_parent_complete) { early_flags_ = {EpochJoin::kEstimated, is_parent_complete}; }
   // The current epoch airs after `handover`. Has no effect if that has been decided.
   void set_handover(const Handover& handover);
   // The current epoch's packets below `end` arrived while another publisher had the feed.
@@ -52,6 +54,7 @@ class EpochLinker {
   EpochRole role_ = EpochRole::kPending;
   Term term_;
   std::optional<Handover> handover_;
+  JoinFlags early_flags_;
   EpochId epoch_{};
   Sequence first_sequence_ = 0;  // That may air.
   Sequence end_ = 0;

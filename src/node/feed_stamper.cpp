@@ -60,9 +60,9 @@ void FeedStamper::set_parameters(const FeedParameters& parameters) {
 
 std::optional<LastPacket> FeedStamper::find_last_packet() const {
   if (epoch_.get_first_arrival_time() == kLongAgo) return {};
-  return LastPacket{{epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_),
-                     fingerprint_.get_last_payload_hash(), true},
-                    last_arrival_time_};
+  return LastPacket{
+      {epoch_.get_id(), epoch_.get_published_end(), epoch_.get_timestamp(last_arrival_time_), tail_, true},
+      last_arrival_time_};
 }
 
 Result<> FeedStamper::check_input_limits(const PublisherInput& input, size_t waiting_count) const {
@@ -103,7 +103,8 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
   has_rejection_ = false;
   input_time_ = input.arrival_time;
   input_fingerprint_ = fingerprint_.add_payload(payload);
-  loop_detector_.add_fingerprint(input.arrival_time, input_fingerprint_);
+  anchors_.add_payload(input.arrival_time, get_input_hash());
+  tail_.append_payload(get_input_hash());
   return input_fingerprint_;
 }
 
@@ -187,7 +188,8 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
   }
   stamped_fingerprint_ = fingerprint;
   if (input.is_content)
-    checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint};
+    checkpoint_ = {header.epoch,       header.sequence + 1, header.timestamp,
+                   last_arrival_time_, fingerprint,         hash_payload(input.payload)};
   link_packet(header.sequence, last_arrival_time_, input);
   if (options_.on_published) options_.on_published(now, header, input.payload);
   return header;
@@ -232,8 +234,9 @@ std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const B
   if (last == nullptr) return {};
   const PacketHeader header = last->get_header();
   epoch.truncate({epoch_.get_id(), header.sequence + 1, header.timestamp + 1ns});
-  return LastPacket{{header.epoch, header.sequence + 1, header.timestamp, {}, true},
-                    Instant{header.timestamp.time_since_epoch() - epoch_.get_clock_offset()}};
+  return LastPacket{
+      {header.epoch, header.sequence + 1, header.timestamp, read_stream_tail(epoch, header.sequence + 1), true},
+      Instant{header.timestamp.time_since_epoch() - epoch_.get_clock_offset()}};
 }
 
 void FeedStamper::update_feed(Instant now) {

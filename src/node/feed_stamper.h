@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "base/rtp_sequence.h"
 #include "base/token_bucket.h"
+#include "node/anchor_sampler.h"
 #include "node/epoch_limiter.h"
 #include "node/epoch_linker.h"
 #include "node/handover.h"
@@ -34,7 +35,9 @@ class FeedStamper {
   // Empty without packets in the current epoch.
   std::optional<LastPacket> find_last_packet() const;
   const std::optional<FirstPacket>& get_first_packet() const { return first_packet_; }
-  LoopStatus get_loop_status() const { return loop_detector_.get_status(); }
+  AnchorSampler& get_anchors() { return anchors_; }
+  // As hash_payload, of the last admitted input.
+  uint64_t get_input_hash() const { return fingerprint_.get_last_payload_hash(); }
   // Packets that arrived earlier do not air.
   Instant get_live_start_time() const { return live_start_time_; }
   PublicationState& get_publication() { return *publication_; }
@@ -139,7 +142,8 @@ class FeedStamper {
   bool has_rejection_ = false;       // The same.
   bool has_encoder_switch_ = false;  // The same.
   StreamFingerprint fingerprint_;
-  LoopDetector loop_detector_;
+  AnchorSampler anchors_;
+  StreamTail tail_;  // Of the admitted input.
   uint64_t input_fingerprint_ = 0;
   uint64_t stamped_fingerprint_ = 0;
   Checkpoint first_checkpoint_;

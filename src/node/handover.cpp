@@ -1,5 +1,7 @@
 #include "node/handover.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 
@@ -8,8 +10,10 @@ namespace {
 
 // An equal payload that is further from the estimated time is a recurrence, not a copy.
 constexpr Duration kMaxCopySkew = 1s;
-
-}  // namespace
+// Bounds the decryption of a tail that is mostly padding.
+constexpr size_t kMaxTailPacketCount = 512;
+// Tables and padding are equal in two streams, so most of the payloads that occur once have to be in the tail.
+constexpr size_t kMinMatchesPerMismatch = 4;
 
 std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
   const Packet* const packet = epoch.get_ring().find(sequence);
@@ -17,6 +21,42 @@ std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
   if (key == nullptr) return {};
   std::array<uint8_t, kMaxPayloadBytes> buffer{};
   return hash_payload(packet->decrypt(*key, buffer));
+}
+
+// The hashes of the entries of an InputHistory.
+struct HashedInput {
+  std::vector<uint64_t> hashes;
+  absl::flat_hash_map<uint64_t, size_t> counts;
+
+  explicit HashedInput(const InputHistory& history) {
+    for (const InputHistory::Entry& entry : history) ++counts[hashes.emplace_back(hash_payload(entry.payload))];
+  }
+  bool is_unique(uint64_t hash) const { return counts.contains(hash) && counts.at(hash) == 1; }
+};
+
+// True if the input before the index `end` has the payloads of `tail`, apart from a few losses.
+bool has_similar_tail(const HashedInput& input, size_t end, const StreamTail& tail) {
+  uint64_t packet_count = 0;
+  for (const StreamTail::Run& run : tail.runs) packet_count += run.count;
+  size_t match_count = 0;
+  size_t mismatch_count = 0;
+  for (size_t index = end - std::min<uint64_t>(end, packet_count); index < end; ++index) {
+    const uint64_t hash = input.hashes[index];
+    if (input.is_unique(hash)) ++(tail.contains(hash) ? match_count : mismatch_count);
+  }
+  return match_count >= kMinMatchesPerMismatch * mismatch_count;
+}
+
+}  // namespace
+
+StreamTail read_stream_tail(const Epoch& epoch, Sequence end) {
+  StreamTail reversed;
+  for (size_t count = 1; count <= kMaxTailPacketCount; ++count) {
+    const std::optional<uint64_t> hash = hash_packet(epoch, end - count);
+    if (!hash || (reversed.runs.size() == StreamTail::kMaxRunCount && hash != reversed.get_last_hash())) break;
+    reversed.append_payload(*hash);
+  }
+  return {{reversed.runs.rbegin(), reversed.runs.rend()}};
 }
 
 std::optional<LastPacket> find_last_packet(const Feed& feed) {
@@ -27,7 +67,7 @@ std::optional<LastPacket> find_last_packet(const Feed& feed) {
     if (packet == nullptr) continue;
     const Instant time = epoch->get_slot(*packet) - feed.get_parameters().delay;
     if (!newest || time > newest->time)
-      newest = {{epoch->get_id(), end, packet->get_header().timestamp, hash_packet(*epoch, end - 1)}, time};
+      newest = {{epoch->get_id(), end, packet->get_header().timestamp, read_stream_tail(*epoch, end)}, time};
   }
   return newest;
 }
@@ -41,10 +81,28 @@ bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPay
   return now > last.time + last.copy_lag + delay / 3 && history.find_after(last.time) != history.end();
 }
 
-size_t count_copies(const InputHistory& history, const BoundaryPayload& payload) {
-  const Instant time = payload.time + payload.copy_lag;
-  return std::count_if(history.find_after(time - kMaxCopySkew), history.find_after(time + kMaxCopySkew),
-                       [&](const InputHistory::Entry& entry) { return hash_payload(entry.payload) == payload.hash; });
+std::optional<TailMatch> match_tail(const InputHistory& history, const BoundaryPayload& last) {
+  const std::vector<StreamTail::Run>& runs = last.tail.runs;
+  if (runs.empty() || last.loop_period) return {};
+  const HashedInput input(history);
+  const bool has_overlap = history.find_after(last.time) != history.begin();
+  const Duration max_lag = std::max(last.max_lag, has_overlap ? kMaxCopySkew : Duration{});
+  for (auto anchor = runs.end(); anchor != runs.begin();) {
+    const uint64_t hash = (--anchor)->hash;
+    if (anchor->count != 1 || !input.is_unique(hash) || std::ranges::count(runs, hash, &StreamTail::Run::hash) != 1)
+      continue;
+    size_t end = std::ranges::find(input.hashes, hash) - input.hashes.begin() + 1;
+    bool is_exact = true;
+    for (auto run = anchor + 1; run != runs.end(); ++run) {
+      const size_t run_end = end + run->count;
+      while (end < std::min(run_end, input.hashes.size()) && input.hashes[end] == run->hash) ++end;
+      is_exact &= end == run_end;
+    }
+    const auto start = history.begin() + static_cast<ptrdiff_t>(end);
+    if (std::chrono::abs((start - 1)->arrival_time - last.time) < max_lag && has_similar_tail(input, end, last.tail))
+      return TailMatch{start, is_exact};
+  }
+  return {};
 }
 
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last) {

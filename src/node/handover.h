@@ -20,10 +20,18 @@ struct BoundaryPayload {
   std::optional<uint64_t> hash;
   Duration copy_lag{};                  // How much later it arrives here, if that is measured.
   std::optional<Duration> loop_period;  // After which it recurs, if the other publisher's input loops.
+  StreamTail tail;                      // Ends with it, or is empty.
+  Duration max_lag{};                   // As in ProbeResult.
 };
 
-// As hash_payload. Empty if `epoch` lacks the packet or its key.
-std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence);
+// The position after the predecessor's last payload, as an anchor in its tail shows it.
+struct TailMatch {
+  InputHistory::Iterator start;
+  bool is_exact = false;  // The input has all payloads that follow the anchor.
+};
+
+// The packets of `epoch` before `end`, back to the first one that it lacks or cannot decrypt.
+StreamTail read_stream_tail(const Epoch& epoch, Sequence end);
 
 // The newest one that a relay's `feed` has held, with its local arrival time at the publisher.
 std::optional<LastPacket> find_last_packet(const Feed& feed);
@@ -32,9 +40,9 @@ std::optional<LastPacket> find_last_packet(const Feed& feed);
 Duration get_max_copy_lag(Duration delay);
 // True once `history` has the input around `last`, which may arrive later here and may be held back.
 bool is_handover_due(Instant now, const InputHistory& history, const BoundaryPayload& last, Duration delay);
-// The number of entries that equal `payload`, within 1 s of its expected arrival.
-size_t count_copies(const InputHistory& history, const BoundaryPayload& payload);
-// The entry after `last`, the predecessor's last payload.
+// Empty if the tail of `last` has no anchor in `history`, or if that may be of another pass of a loop.
+std::optional<TailMatch> match_tail(const InputHistory& history, const BoundaryPayload& last);
+// Without such a match: the entry after the nearest one that equals `last`, or else the first one after its time.
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last);
 
 // The last packet before `first`, the successor's first payload, in a publisher's own `epoch`. Null if none is held.

@@ -10,7 +10,15 @@ namespace feedrelay {
 
 // libstdc++ hashes with a fixed seed.
 uint64_t hash_payload(Bytes payload) {
-  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()});
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()}) >> 22;
+}
+
+void StreamTail::append_payload(uint64_t hash) {
+  if (get_last_hash() != hash) {
+    if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
+    runs.push_back({hash});
+  }
+  ++runs.back().count;
 }
 
 uint64_t StreamFingerprint::add_payload(Bytes payload) {
@@ -63,6 +71,14 @@ std::optional<InputHistory::Iterator> InputHistory::find_position(uint64_t finge
     position = entry + 1;
   }
   return position;
+}
+
+std::optional<InputHistory::Iterator> InputHistory::find_payload(uint64_t hash, Instant time,
+                                                                 Duration tolerance) const {
+  const auto has_hash = [&](const Entry& entry) { return hash_payload(entry.payload) == hash; };
+  const auto end = find_after(time + tolerance);
+  const auto entry = std::find_if(find_after(time - tolerance), end, has_hash);
+  return entry != end && std::none_of(entry + 1, end, has_hash) ? std::optional(entry + 1) : std::nullopt;
 }
 
 std::optional<uint64_t> InputHistory::find_unique_index(uint64_t fingerprint) const {

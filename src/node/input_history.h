@@ -2,9 +2,11 @@
 // the same position in one stream.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -24,7 +26,7 @@ struct PublisherInput {
   uint8_t rtp_step = 0;  // As in PacketHeader.
 };
 
-// The result is the same on every host.
+// The result is the same on every host. It has 42 bits, which take 6 bytes in a message.
 uint64_t hash_payload(Bytes payload);
 
 // Covers the last runs of identical payloads and their lengths, so that null packets have distinct fingerprints too.
@@ -39,6 +41,37 @@ class StreamFingerprint {
  private:
   std::array<uint64_t, kRunCount> run_hashes_{};  // The newest first.
   uint64_t payload_hash_ = 0;
+};
+
+// The last payloads of a stream, by which a successor finds its end.
+struct StreamTail {
+  static constexpr size_t kMaxRunCount = 12;
+  // Identical payloads.
+  struct Run {
+    uint64_t hash = 0;
+    uint32_t count = 0;
+
+    template <class Visitor>
+    void visit_fields(Visitor& visit) {
+      visit(hash, count);
+    }
+  };
+
+  std::vector<Run> runs;  // The oldest first.
+
+  void append_payload(uint64_t hash);
+  bool contains(uint64_t hash) const { return std::ranges::count(runs, hash, &Run::hash) > 0; }
+  std::optional<uint64_t> get_last_hash() const {
+    return runs.empty() ? std::nullopt : std::optional(runs.back().hash);
+  }
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(runs);
+    // Nodes pass it on in messages of a limited size.
+    if constexpr (requires { visit.reject(); }) {
+      if (runs.size() > kMaxRunCount) visit.reject();
+    }
+  }
 };
 
 class InputHistory {
@@ -76,6 +109,8 @@ class InputHistory {
   Iterator find_after(Instant time) const;
   // The position after the entry that has `fingerprint`. Of several, the one that arrived nearest to `time`.
   std::optional<Iterator> find_position(uint64_t fingerprint, Instant time) const;
+  // The position after the only entry with a payload of `hash` that has arrived within `tolerance` of `time`.
+  std::optional<Iterator> find_payload(uint64_t hash, Instant time, Duration tolerance) const;
   // The index of the only entry that has `fingerprint`, among all that were ever added.
   std::optional<uint64_t> find_unique_index(uint64_t fingerprint) const;
   // The arrival time of the last entry that has `fingerprint`, even if it was discarded up to kMaxInputLag ago.

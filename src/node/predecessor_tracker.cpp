@@ -10,6 +10,13 @@ namespace {
 // A publisher that fails has announced, and not sent, the packets of at most this long.
 constexpr Duration kMaxUnsentInput = 200ms;
 
+// Of two reports of one packet, the one that tells more.
+bool is_preferred(const LastPacket& left, const LastPacket& right) {
+  const auto get_detail = [](const PredecessorEnd& end) { return std::pair(end.is_final, end.tail.runs.size()); };
+  return left.position.is_after(right.position) ||
+         (!right.position.is_after(left.position) && get_detail(left.position) > get_detail(right.position));
+}
+
 bool is_much_later(const std::optional<LastPacket>& announced, const std::optional<PredecessorEnd>& known) {
   return announced && (!known || announced->position.timestamp > known->timestamp + kMaxUnsentInput);
 }
@@ -20,7 +27,7 @@ std::optional<LastPacket> PredecessorTracker::find_last_packet() const {
   std::optional<LastPacket> newest;
   for (const auto& session : sessions_) {
     const std::optional<PublishReply> reply = session->get_reply();
-    if (reply && reply->predecessor && (!newest || reply->predecessor->position.is_after(newest->position)))
+    if (reply && reply->predecessor && (!newest || is_preferred(*reply->predecessor, *newest)))
       newest = reply->predecessor;
   }
   return newest;
@@ -28,7 +35,7 @@ std::optional<LastPacket> PredecessorTracker::find_last_packet() const {
 
 std::optional<LastPacket> PredecessorTracker::find_newest_packet() const {
   const std::optional<LastPacket> last = find_last_packet();
-  return !last || (followed_ && followed_->position.is_after(last->position)) ? followed_ : last;
+  return !last || (followed_ && is_preferred(*followed_, *last)) ? followed_ : last;
 }
 
 std::optional<PredecessorEnd> PredecessorTracker::find_spooled_end() const {
@@ -49,6 +56,15 @@ std::optional<RtpPosition> PredecessorTracker::find_next_rtp_position() const {
   }
   if (!end) end = find_spooled_end();
   return end ? std::optional(get_rtp_position(end->epoch, end->end)) : std::nullopt;
+}
+
+bool PredecessorTracker::has_aired_since(Instant time) const {
+  return std::ranges::any_of(sessions_, [&](const auto& session) {
+    const std::optional<PublishReply> reply = session->get_reply();
+    const auto is_recent = [&](const std::optional<LastPacket>& last) { return last && last->time > time; };
+    return reply && reply->verdict.decision == Decision::kAccepted &&
+           (is_recent(reply->predecessor) || is_recent(reply->announced_end));
+  });
 }
 
 bool PredecessorTracker::is_on_air() const {
@@ -73,12 +89,13 @@ BoundaryPayload PredecessorTracker::get_boundary(Instant announced_time) const {
   const std::optional<LastPacket> last = find_newest_packet();
   // Much later packets than these ingests have received have aired through another one.
   if (!last || last->time < announced_time - kMaxUnsentInput) return {announced_time};
-  BoundaryPayload boundary{last->time, last->position.payload_hash};
+  BoundaryPayload boundary{
+      .time = last->time, .hash = last->position.tail.get_last_hash(), .tail = last->position.tail};
   for (const auto& session : sessions_) {
     const std::optional<PublishReply> reply = session->get_reply();
     if (reply && reply->predecessor && reply->predecessor->position.epoch == last->position.epoch &&
-        reply->predecessor_loop_status.is_looping)
-      boundary.loop_period = reply->predecessor_loop_status.min_period;
+        reply->predecessor_loop_period)
+      boundary.loop_period = reply->predecessor_loop_period;
   }
   return boundary;
 }

@@ -22,6 +22,8 @@ class PredecessorTracker {
   // The last packet that any ingest has from another publisher.
   std::optional<LastPacket> find_last_packet() const;
   std::optional<RtpPosition> find_next_rtp_position() const;
+  // True if an ingest that has accepted this publisher knows of a packet of that one after `time`.
+  bool has_aired_since(Instant time) const;
   // True if an ingest keeps this publisher out because it hears that one.
   bool is_on_air() const;
   // As Publisher::is_predecessor_stopping.

@@ -10,8 +10,9 @@
 #include "admission/verdict.h"
 #include "base/epoch_link.h"
 #include "connection/failure_timeout.h"
+#include "node/anchor_messages.h"
 #include "node/gateway_coverage.h"
-#include "node/loop_detector.h"
+#include "node/input_history.h"
 #include "node/publisher_activity.h"
 #include "wire/link_messages.h"
 
@@ -55,10 +56,11 @@ struct Checkpoint {
   WallTime timestamp;
   Instant time;  // Of its arrival.
   uint64_t fingerprint = 0;
+  std::optional<uint64_t> payload_hash;  // Empty at the start of an epoch.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, end, timestamp, time, fingerprint);
+    visit(epoch, end, timestamp, time, fingerprint, payload_hash);
   }
 };
 
@@ -77,16 +79,16 @@ struct FirstPacket {
 struct PredecessorEnd {
   EpochId epoch{};
   Sequence end = 0;
-  WallTime timestamp;                    // Of the packet before `end`.
-  std::optional<uint64_t> payload_hash;  // Of the same packet.
-  bool is_final = false;                 // That publisher has said that no packet follows.
+  WallTime timestamp;     // Of the packet before `end`.
+  StreamTail tail;        // Ends with the same packet, or is empty.
+  bool is_final = false;  // That publisher has said that no packet follows.
 
   bool is_after(const PredecessorEnd& other) const {
     return epoch == other.epoch ? end > other.end : timestamp > other.timestamp;
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, end, timestamp, payload_hash, is_final);
+    visit(epoch, end, timestamp, tail, is_final);
   }
 };
 
@@ -113,7 +115,7 @@ struct ActivePublisher {
   std::optional<LastPacket> final_packet;
   std::optional<FirstPacket> first_packet;
   std::optional<EpochCut> cut;
-  LoopStatus loop_status;
+  std::optional<Duration> loop_period;  // If its input is a loop.
   bool is_stopping = false;
 
   bool is_finished() const { return final_packet.has_value(); }
@@ -131,7 +133,7 @@ struct ActivePublisher {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(term, epoch, request_time, heard_time, checkpoints, content_time, round_trip, is_takeover, final_packet,
-          first_packet, loop_status, is_stopping);
+          first_packet, loop_period, is_stopping);
     if (is_takeover) visit(cut);
   }
 };
@@ -156,38 +158,6 @@ struct PublisherView {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(has_standby, active, missing_time, is_reserved);
-  }
-};
-
-// A position in a successor's input, which the ingest looks for among the predecessor's packets.
-struct InputProbe {
-  Instant time;  // Of its arrival.
-  uint64_t fingerprint = 0;
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(time, fingerprint);
-  }
-};
-
-struct InputProbes {
-  FirstPacket first_payload;  // Of the whole input.
-  InputProbe newest;
-  std::optional<InputProbe> first;  // Until this ingest has answered it.
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(first_payload, newest, first);
-  }
-};
-
-struct ProbeResult {
-  Instant probe_time;  // kLongAgo if not found by an ingest that lacks some of the predecessor's packets.
-  std::optional<Duration> time_to_end;  // From that position to the predecessor's last packet. Empty if not found.
-
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(probe_time, time_to_end);
   }
 };
 
@@ -219,9 +189,10 @@ struct PublishRequest {
   bool needs_numbering = false;         // Its next epoch is to continue the RTP sequence numbers of the feed.
   bool awaits_copy = false;             // The standby will continue the same stream once its input has reached the cut.
   std::vector<EpochId> earlier_epochs;  // As `previous_epoch`, and before that one.
-  std::optional<InputProbes> probes;
-  LoopStatus loop_status;
-  std::optional<EpochCut> cut;  // Of `epoch`. It is sent only with `is_takeover`.
+  std::optional<DigestList> probes;     // Of its input. The ingest looks for them among the predecessor's anchors.
+  std::optional<DigestList> anchors;  // From PublishReply::anchor_end on. A request has no room for them beside probes.
+  std::optional<Duration> loop_period;  // If its input is a loop.
+  std::optional<EpochCut> cut;          // Of `epoch`. It is sent only with `is_takeover`.
   bool is_stopping = false;  // It publishes only what its input has received, so a successor waits and is not refused.
 
   bool has_epoch(EpochId id) const {
@@ -243,7 +214,7 @@ struct PublishRequest {
   void visit_fields(Visitor& visit) {
     visit(feed, epoch, previous_epoch, send_time, acceptance_time, is_standby, term, is_takeover, is_claim,
           replaced_epoch, checkpoints, content_time, round_trip, final_packet, activity, first_packet,
-          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, loop_status,
+          confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, anchors, loop_period,
           is_stopping);
     if (is_takeover) visit(cut);
   }
@@ -267,18 +238,19 @@ struct PublishReply {
   bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.
   std::optional<ProbeResult> probe_result;    // In an acceptance.
+  uint64_t anchor_end = 0;                    // The index of the next anchor that the ingest needs from this publisher.
   // The predecessor's last checkpoint, until the publisher has named its own first packet.
   std::optional<LastPacket> announced_end;
-  uint64_t max_unannounced_count = 0;  // An upper estimate of the packets that have followed it.
-  LoopStatus predecessor_loop_status;  // The last one that the publisher of `predecessor` has sent.
+  uint64_t max_unannounced_count = 0;               // An upper estimate of the packets that have followed it.
+  std::optional<Duration> predecessor_loop_period;  // The last one that the publisher of `predecessor` has sent.
   bool has_gateway = false;  // For a standby: a gateway has sent a report of the feed within the standby timeout.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(verdict, parameters, request_time, wall_time, predecessor_age, predecessor, send_time, view, coverage,
-          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, announced_end);
+          highest_term, successor_start, is_predecessor_pending, drained_end, probe_result, anchor_end, announced_end);
     if (announced_end) visit(max_unannounced_count);
-    if (predecessor) visit(predecessor_loop_status);
+    if (predecessor) visit(predecessor_loop_period);
     visit(has_gateway);
   }
 };

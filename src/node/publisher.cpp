@@ -65,7 +65,7 @@ class Publisher::State final : public FeedProvider {
       return std::nullopt;
     }
     if (is_waiting() && !is_written) tentative_.add_waiting_input(input);
-    if (copy_detector_) copy_detector_->add_input(now, input, *fingerprint);
+    if (copy_detector_) copy_detector_->add_input(now, input.arrival_time, stamper_.get_input_hash());
     // The history has no holes. A publisher is replaced only by its standby, or after a silence.
     if (is_paired_ || awaits_handover_ || now - request_.acceptance_time > kPublisherTimeout * 3 / 4) {
       history_.add_packet(now, input, *fingerprint);
@@ -98,11 +98,8 @@ class Publisher::State final : public FeedProvider {
   }
 
   Instant poll(Instant now) {
-    if (copy_detector_) copy_detector_->review_replies(sessions_);
-    if (awaits_handover_ &&
-        (!copy_detector_ || !copy_detector_->is_pending(now, stamper_.get_delay(), has_recent_predecessor(now))) &&
-        is_handover_due(now, history_, get_predecessor_payload(), stamper_.get_delay()))
-      complete_handover(now);
+    if (copy_detector_) copy_detector_->review_replies(sessions_, stamper_.get_delay());
+    if (awaits_handover_ && can_complete_handover(now)) complete_handover(now);
     const Instant pacing_deadline = stamper_.stamp_paced_input(now);
     update_feed(now);
     Instant deadline = endpoint_.poll(now);
@@ -150,6 +147,7 @@ class Publisher::State final : public FeedProvider {
   void finish(Instant now, bool has_input_failed) {
     if (awaits_numbering_) start_numbering(now);
     if (awaits_handover_) complete_handover(now);
+    if (standby_ && !claim_ && !scheduler_.is_draining()) review_recording(now, 0s);
     stamper_.finish();
     scheduler_.set_draining(true);
     finish_time_ = std::min(finish_time_, now);
@@ -199,8 +197,17 @@ class Publisher::State final : public FeedProvider {
     for (const NodeContact& ingest : options_.ingests) {
       DialOptions options = make_dial_options(ingest, 0, environment_.uplinks);
       options.busy_retransmission_interval = kBusyRetransmissionInterval;
-      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_, std::move(options), clock));
+      sessions_.push_back(std::make_unique<PublisherSession>(endpoint_, scheduler_, std::move(options), clock,
+                                                             std::bind_front(&State::write_digests, this)));
     }
+  }
+
+  void write_digests(PublishRequest& request, std::optional<uint64_t> anchor_end) {
+    request.probes = copy_detector_ ? copy_detector_->list_probes(request.send_time) : std::nullopt;
+    request.anchors.reset();
+    if (!is_accepted_ || !anchor_end || request.probes) return;
+    DigestList anchors = stamper_.get_anchors().get_log().list_entries(request.send_time, *anchor_end);
+    if (!anchors.entries.empty()) request.anchors = std::move(anchors);
   }
 
   void update_feed(Instant now) {
@@ -247,8 +254,7 @@ class Publisher::State final : public FeedProvider {
   void update_progress(Instant now) {
     update_activity();
     request_.needs_numbering = options_.continues_rtp_sequence && !is_accepted_;
-    request_.probes = copy_detector_ ? copy_detector_->get_probes() : std::nullopt;
-    request_.loop_status = stamper_.get_loop_status();
+    request_.loop_period = stamper_.get_anchors().get_loop_period();
     request_.awaits_copy = standby_ && standby_->is_awaiting_copy(now, stamper_.get_delay());
     request_.checkpoints = stamper_.get_checkpoints();
     Duration round_trip = Duration::max();
@@ -360,7 +366,7 @@ class Publisher::State final : public FeedProvider {
   void enter_air(Instant now, const FeedParameters& parameters) {
     stamper_.get_publication().are_timestamps_final = true;
     stamper_.set_parameters(parameters);
-    const bool needs_comparison = may_repeat_predecessor(now);
+    const bool needs_comparison = copy_detector_ && has_recent_predecessor(now);
     if (awaits_numbering_ && !needs_comparison) start_numbering(now);
     awaits_numbering_ = false;
     // The numbering may have timed out, or the predecessor has sent more packets since.
@@ -379,7 +385,9 @@ class Publisher::State final : public FeedProvider {
       if (!has_overlap) stamper_.stamp_remaining_input(now, history_);
       announce_epoch();
     }
-    if (!awaits_handover_) {
+    if (awaits_handover_) {
+      linker_.announce_parent(estimate_handover(now).is_parent_complete);
+    } else {
       copy_detector_.reset();
       const Instant first_time = stamper_.get_epoch().get_first_arrival_time();
       linker_.set_handover(estimate_handover(first_time != kLongAgo ? first_time : now));
@@ -396,38 +404,45 @@ class Publisher::State final : public FeedProvider {
     return stamper_.get_live_start_time() + get_max_copy_lag(stamper_.get_delay()) > environment_.start_time;
   }
 
-  // An ingest that has accepted this publisher still holds packets that its input may repeat.
-  bool has_recent_predecessor(Instant now) const {
-    return std::ranges::any_of(sessions_, [&](const auto& session) {
-      const std::optional<PublishReply> reply = session->get_reply();
-      return reply && reply->verdict.decision == Decision::kAccepted && reply->predecessor &&
-             now - reply->predecessor->time < reply->parameters.delay;
-    });
-  }
-
-  bool may_repeat_predecessor(Instant now) const {
-    if (awaits_numbering_) return has_recent_predecessor(now);
-    if (!copy_detector_) return false;
-    return copy_detector_->has_match() || (!copy_detector_->is_answered() && has_recent_predecessor(now));
-  }
+  // The input may be a copy of what that one has aired.
+  bool has_recent_predecessor(Instant now) const { return predecessor_.has_aired_since(now - kMaxInputLag); }
 
   BoundaryPayload get_predecessor_payload() const {
-    const BoundaryPayload last = predecessor_.get_boundary(stamper_.get_live_start_time());
-    if (const auto boundary = copy_detector_ ? copy_detector_->find_boundary(history_, last) : std::nullopt)
-      return *boundary;
-    return has_run_beside_predecessor() ? last : BoundaryPayload{last.time};
+    BoundaryPayload last = predecessor_.get_boundary(stamper_.get_live_start_time());
+    if (copy_detector_) copy_detector_->describe_copy(last);
+    return last;
+  }
+
+  bool can_complete_handover(Instant now) const {
+    const BoundaryPayload last = get_predecessor_payload();
+    return (!copy_detector_ || !copy_detector_->is_pending(now, last.time, stamper_.get_delay())) &&
+           is_handover_due(now, history_, last, stamper_.get_delay());
   }
 
   void complete_handover(Instant now) {
     awaits_handover_ = false;
-    const BoundaryPayload last = get_predecessor_payload();
-    const auto start = find_handover_start(history_, last);
+    BoundaryPayload last = get_predecessor_payload();
+    const std::optional<TailMatch> match = match_tail(history_, last);
+    if (match) {
+      last.copy_lag = std::max((match->start - 1)->arrival_time - last.time, Duration{});
+    } else if (!copy_detector_ || !copy_detector_->is_confirmed()) {
+      last.copy_lag = {};
+      if (!has_run_beside_predecessor()) last.hash.reset();
+    }
+    const auto start = match ? match->start : find_handover_start(history_, last);
     const auto first = std::max(start, stamper_.find_first_usable(now, history_));
     Handover handover = estimate_handover(first != history_.end() ? first->arrival_time : now);
-    if (first == start && start != history_.begin() && !last.loop_period && count_copies(history_, last) == 1) {
-      handover.join = EpochJoin::kExact;
-      handover.clock_offset += (start - 1)->arrival_time - last.time;
+    const bool may_repeat_padding = first != history_.end() && last.tail.contains(hash_payload(first->payload));
+    if (match && match->is_exact) {
+      handover.join = first == start ? EpochJoin::kExact : EpochJoin::kNewStream;
+      if (first == start) handover.clock_offset += (start - 1)->arrival_time - last.time;
+    } else if (!match && copy_detector_ && copy_detector_->is_other_input(last.time, stamper_.get_delay()) &&
+               !may_repeat_padding) {
+      handover.join = EpochJoin::kNewStream;
     }
+    // Input that is skipped only for its time may be all that a pipe has, and no other epoch has it.
+    if (!match && first != history_.begin() && (first - 1)->arrival_time > stamper_.get_last_arrival_time())
+      tentative_.keep_waiting_input();
     linker_.set_handover(handover);
     stamper_.stamp_after_predecessor(now, history_, first, last);
     tentative_.discard_waiting_input();
@@ -496,16 +511,16 @@ class Publisher::State final : public FeedProvider {
       stand_by(now);
     }
     if (claim_ || awaits_numbering_) return;
-    if (standby_ && !scheduler_.is_draining()) review_recording(now);
+    if (standby_ && !scheduler_.is_draining()) review_recording(now, stamper_.get_delay());
     history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay) -
                             (standby_ ? standby_->get_input_lead() : Duration{}));
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, stamper_.get_delay())) claim_feed(now, *takeover);
   }
 
-  // A standby that reaches no ingest saves its input in an epoch that never airs, in case the active publisher fails.
-  void review_recording(Instant now) {
-    const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay());
+  // A standby that hears no active publisher saves its input in an epoch that never airs, in case that one has failed.
+  void review_recording(Instant now, Duration timeout) {
+    const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay(), timeout);
     if (needs_recording && standby_->has_same_stream()) linker_.mark_same_stream();
     if (std::exchange(is_recording_, needs_recording) == needs_recording) return;
     if (!needs_recording) return stamper_.replace_epoch(now);
@@ -584,6 +599,7 @@ class Publisher::State final : public FeedProvider {
                  cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
     standby_.reset();
     predecessor_.follow_packet({});
+    stamper_.get_anchors().clear_log();
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
     request_.confirmation_time = request_.acceptance_time = air_start_time_ = now;

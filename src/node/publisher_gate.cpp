@@ -7,7 +7,6 @@
 #include "link/timing.h"
 #include "node/epoch_limiter.h"
 #include "node/handover.h"
-#include "node/predecessor_index.h"
 
 namespace feedrelay {
 namespace {
@@ -16,9 +15,6 @@ namespace {
 constexpr Duration kInFlightAllowance = 200ms;
 // The same for what another ingest has heard, and reports through a gateway.
 constexpr Duration kReportAllowance = 1s;
-
-// Of a copy's measured lag, by the jitter of inputs and links.
-constexpr Duration kMaxLagError = 100ms;
 
 // An accepted publisher answers a pull within this time.
 constexpr Duration kSignalTimeout = 2s;
@@ -79,45 +75,12 @@ class PublisherGate::Session final : public ConnectionHandler {
     permit_epochs();
   }
 
-  // An input that begins like the predecessor's is the same file again, and no copy.
-  ProbeResult search_probes(Instant now, const InputProbes& probes, const PublishReply& reply) {
-    const std::optional<LastPacket>& last = reply.predecessor;
-    const FirstPacket& first_payload = probes.first_payload;
-    if (!last) return {kLongAgo};
-    if (!predecessor_index_) {
-      const Feed* const feed = gate_.views_.find_feed(request.feed);
-      const Epoch* const epoch = feed != nullptr ? feed->find_epoch(last->position.epoch) : nullptr;
-      if (epoch == nullptr) return {kLongAgo};
-      predecessor_index_.emplace(now, *epoch, last->position.end);
-    }
-    const PredecessorIndex& index = *predecessor_index_;
-    const ProbeResult miss{index.is_complete() ? probes.newest.time : kLongAgo};
-    if (gate_.views_.get_succession(request.feed).has_first_payload(first_payload.payload_hash)) return miss;
-    const LoopStatus& loop = reply.predecessor_loop_status;
-    const InputProbe first = probes.first.value_or(probes.newest);
-    // An overlap that is shorter than a fingerprint shows only in the first payload.
-    const std::optional<WallTime> tail_timestamp =
-        probes.first ? index.find_tail_timestamp(first_payload.payload_hash) : std::nullopt;
-    for (const auto& [time, timestamp] :
-         {std::pair(first.time, index.find_timestamp(first.fingerprint)),
-          std::pair(probes.newest.time, index.find_timestamp(probes.newest.fingerprint)),
-          std::pair(first_payload.time, tail_timestamp)}) {
-      // Both timestamps come from a publisher.
-      if (!timestamp || *timestamp < WallTime{} || *timestamp > last->position.timestamp) continue;
-      const Duration time_to_end = std::min(last->position.timestamp - *timestamp, kMaxInputLag);
-      // The next pass of a loop looks like a copy that is later by its period, so that period has to be ruled out.
-      const Duration period = to_local_time(time, reply.request_time, now) + time_to_end - last->time + kMaxLagError;
-      if ((!loop.is_looping && period <= loop.min_period) || index.spans_duration(period))
-        return ProbeResult{time, time_to_end};
-    }
-    return miss;
-  }
-
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     auto new_request = decode_message<PublishRequest>(message);
     if (!new_request || new_request->checkpoints.size() > PublishRequest::kMaxCheckpointCount ||
-        new_request->earlier_epochs.size() > PublishRequest::kMaxEarlierEpochCount) {
+        new_request->earlier_epochs.size() > PublishRequest::kMaxEarlierEpochCount ||
+        (new_request->probes && new_request->probes->entries.size() > DigestList::kMaxEntryCount)) {
       ++gate_.invalid_message_count_;
       return;
     }
@@ -153,8 +116,8 @@ class PublisherGate::Session final : public ConnectionHandler {
       if (request.needs_numbering || !request.first_packet)
         gate_.views_.get_succession(request.feed).describe_predecessor(request, reply);
       if (reply.predecessor)
-        reply.predecessor_loop_status =
-            gate_.views_.get_succession(request.feed).get_loop_status(reply.predecessor->position.epoch);
+        reply.predecessor_loop_period =
+            gate_.views_.get_succession(request.feed).find_loop_period(reply.predecessor->position.epoch);
     }
     if (is_standby && new_request->feed == request.feed) {
       PublisherActivity activity = new_request->activity;
@@ -186,12 +149,18 @@ class PublisherGate::Session final : public ConnectionHandler {
           gate_.activities_.record_activity(now, request.feed, new_request->activity, reply.view.has_standby);
         }
       }
-      if (is_draining && request.final_packet) gate_.drained_ends_[request.feed] = request.final_packet->position;
+      if (is_draining && request.final_packet) {
+        const PredecessorEnd& end = request.final_packet->position;
+        gate_.drained_ends_[request.feed] = {end.epoch, end.end, end.timestamp};
+      }
       if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
         reply.drained_end = drained->second;
       reply.view = {.has_standby = reply.view.has_standby};
-      if (const std::optional<InputProbes>& probes = new_request->probes)
-        reply.probe_result = search_probes(now, *probes, reply);
+      SuccessionLog& succession = gate_.views_.get_succession(request.feed);
+      if (new_request->feed == request.feed) {
+        if (request.term.number > 0) reply.anchor_end = succession.record_anchors(now, request);
+        if (request.probes) reply.probe_result = succession.search_probes(now, request, *request.probes);
+      }
       if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
     } else if (is_standby && reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
@@ -211,7 +180,6 @@ class PublisherGate::Session final : public ConnectionHandler {
   PublisherGate& gate_;
   bool has_queried_ = false;
   EpochLimiter epoch_limiter_;
-  std::optional<PredecessorIndex> predecessor_index_;
   Instant request_time_ = kLongAgo;
   Instant receive_time_;  // Of `request`.
 };
@@ -444,11 +412,14 @@ std::optional<Instant> PublisherGate::find_predecessor_end(const PublishRequest&
 std::optional<LastPacket> PublisherGate::find_predecessor(const PublishRequest& request) {
   const auto last = last_packets_.find(request.feed);
   if (last == last_packets_.end() || request.has_epoch(last->second.position.epoch)) return {};
-  PredecessorEnd& position = last->second.position;
-  const Feed* const feed = position.payload_hash ? nullptr : views_.find_feed(request.feed);
-  if (const Epoch* epoch = feed != nullptr ? feed->find_epoch(position.epoch) : nullptr)
-    position.payload_hash = hash_packet(*epoch, position.end - 1);
+  read_missing_tail(request.feed, last->second.position);
   return last->second;
+}
+
+void PublisherGate::read_missing_tail(const std::string& feed_name, PredecessorEnd& end) const {
+  const Feed* const feed = end.tail.runs.empty() ? views_.find_feed(feed_name) : nullptr;
+  if (const Epoch* epoch = feed != nullptr ? feed->find_epoch(end.epoch) : nullptr)
+    end.tail = read_stream_tail(*epoch, end.end);
 }
 
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
@@ -569,6 +540,11 @@ void PublisherGate::append_status(Instant now, NodeStatus& status) const {
 
 Instant PublisherGate::poll(Instant now) {
   std::erase_if(sessions_, [](const auto& session) { return session->connection == nullptr; });
+  // The packets of a publisher that has died expire before a much later copy reaches them.
+  for (auto& [feed, last] : last_packets_) {
+    if (now - last.time > config_->delay / 2 && now - last.time < config_->delay)
+      read_missing_tail(feed, last.position);
+  }
   Instant deadline = views_.poll(now);
   for (const auto& session : sessions_) {
     if (session->link && session->is_draining && now > session->drain_end_time) session->close();

@@ -79,6 +79,7 @@ class PublisherGate {
   void open_link(Instant now, Session& session);
   std::optional<Instant> find_predecessor_end(const PublishRequest& request);
   std::optional<LastPacket> find_predecessor(const PublishRequest& request);
+  void read_missing_tail(const std::string& feed_name, PredecessorEnd& end) const;
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;

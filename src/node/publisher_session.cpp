@@ -15,19 +15,17 @@ constexpr Duration kReplyTimeout = 1600ms;
 
 }  // namespace
 
-PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock)
-    : scheduler_(scheduler), clock_(clock), dialer_(endpoint, std::move(ingest), *this) {}
+PublisherSession::PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock,
+                                   DigestWriter write_digests)
+    : scheduler_(scheduler),
+      clock_(clock),
+      write_digests_(std::move(write_digests)),
+      dialer_(endpoint, std::move(ingest), *this) {}
 
 void PublisherSession::set_request(PublishRequest request) {
   request_ = std::move(request);
   next_request_time_ = kLongAgo;
   change_time_ = kNever;
-}
-
-void PublisherSession::set_progress(const PublishRequest& request) {
-  // The input waits for the answer to its first probe.
-  if (request.probes && !request_.probes) next_request_time_ = kLongAgo;
-  request_ = request;
 }
 
 std::optional<PublishReply> PublisherSession::get_reply() const {
@@ -72,6 +70,10 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
     }
     if (std::optional<FirstPacket>& start = reply->successor_start)
       start->time = to_local_time(start->time, reply->send_time, reply->request_time);
+    if (reply->probe_result) {
+      if (std::optional<Instant>& time = reply->probe_result->anchor_time)
+        time = to_local_time(*time, reply->send_time, reply->request_time);
+    }
     min_round_trip_ = std::min(min_round_trip_, now - reply->request_time);
     if (reply->verdict.decision != Decision::kRefused) {
       refusal_time_ = kNever;
@@ -109,13 +111,16 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   if (!is_accepted && now - last_heard_time_ > (is_refused ? kReplyTimeout : kQueuedReplyTimeout)) reply_.reset();
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
-    const bool is_confirmed = is_accepted && is_reply_current() && !request_.probes;
     request_.send_time = now;
-    if (request_.probes && reply_ && reply_->probe_result) request_.probes->first.reset();
+    write_digests_(request_, is_accepted ? std::optional(reply_->anchor_end) : std::nullopt);
+    const bool has_backlog = request_.anchors && request_.anchors->entries.size() == DigestList::kMaxEntryCount;
+    const bool is_confirmed = is_accepted && is_reply_current() && !has_backlog;
     dialer_.get_connection()->send_on_all_paths(encode_message(request_));
     next_request_time_ = now + (is_refused     ? kRefusedRequestInterval
                                 : is_confirmed ? kAcceptedRequestInterval
                                                : kRequestInterval);
+    // The input waits for the answers to its probes.
+    if (is_accepted && request_.probes) next_request_time_ = now + kPendingRequestInterval;
     if (is_paired && !is_refused)
       next_request_time_ = std::min(next_request_time_, now + get_standby_timeout(delay) / 8);
   }

@@ -1,6 +1,7 @@
 // A publisher's connection to one ingest.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -15,16 +16,22 @@ namespace feedrelay {
 
 class PublisherSession final : public ConnectionHandler {
  public:
+  // Adds the digests to a request that is about to be sent. `anchor_end` is that of the reply, if it is an acceptance.
+  using DigestWriter = std::function<void(PublishRequest& request, std::optional<uint64_t> anchor_end)>;
+
   // Adds the ingest's time to `clock`, unless that is null.
-  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock);
+  PublisherSession(Endpoint& endpoint, Scheduler& scheduler, DialOptions ingest, ReferenceClock* clock,
+                   DigestWriter write_digests);
 
   // Precedes the first poll.
   void set_request(PublishRequest request);
   // As set_request, for a change that can wait for the next request and does not affect the verdict.
-  void set_progress(const PublishRequest& request);
+  void set_progress(const PublishRequest& request) { request_ = request; }
 
   // The ingest's latest answer. A certificate that it rejects counts as a final refusal.
   std::optional<PublishReply> get_reply() const;
+  // That of the reply, with a local time.
+  std::optional<ProbeResult> get_probe_result() const { return reply_ ? reply_->probe_result : std::nullopt; }
   // Whether the reply answers the request that was set last.
   bool is_reply_current() const { return reply_ && reply_->request_time >= change_time_; }
   Instant get_connection_time() const { return connection_time_; }
@@ -51,6 +58,7 @@ class PublisherSession final : public ConnectionHandler {
 
   Scheduler& scheduler_;
   ReferenceClock* const clock_;
+  const DigestWriter write_digests_;
   PublishRequest request_;
   Instant change_time_ = kNever;  // When request_ was first sent.
   std::optional<Instant> predecessor_end_;

@@ -37,7 +37,7 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
       .final_packet = request.final_packet,
       .first_packet = request.first_packet,
       .cut = request.cut,
-      .loop_status = request.loop_status,
+      .loop_period = request.loop_period,
       .is_stopping = request.is_stopping};
   active.convert_times(request.send_time, now);
   active.heard_time = std::max(active.heard_time, acceptance_time);

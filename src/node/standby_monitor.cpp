@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/handover.h"
+
 namespace feedrelay {
 namespace {
 
@@ -114,8 +116,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   if (!view.active) return;
   // Ingests that have restarted accept a publisher although this one has the input since the previous one's end.
   // A replay recognizes the stream by the payloads that both have, so the recordings overlap by `timeout`.
-  if (has_same_stream_ && active_ && !view.active->is_takeover &&
-      view.active->term.publisher_id != active_->term.publisher_id &&
+  if (active_ && !view.active->is_takeover && view.active->term.publisher_id != active_->term.publisher_id &&
       (is_active_stale_ || view.active->is_newer_than(*active_)))
     recording_end_time_ = view_time_ + round_trip_ + input_lag_ + timeout;
   if (std::exchange(is_active_stale_, false)) {
@@ -278,30 +279,21 @@ void StandbyMonitor::compare_streams(const InputHistory& history) {
   const std::optional<Duration> lag =
       time ? std::max(*time - checkpoints_.back().time, Duration{}) : measure_input_lag(history);
   if (lag) input_lag_ = std::min(*lag, kMaxInputLag);
-  if (lag && !active_->loop_status.is_looping) offset_before_loop_ = time ? *time - checkpoints_.back().time : *lag;
+  if (lag && !active_->loop_period) offset_before_loop_ = time ? *time - checkpoints_.back().time : *lag;
   if (!is_active_stale_ && !has_possible_dropout_) has_same_stream_ = lag.has_value();
 }
 
-bool StandbyMonitor::needs_recording_without_active(Instant now, Duration delay) {
-  const Duration silence = view_time_ - (active_ ? active_->heard_time : first_view_time_);
-  const bool has_no_active =
-      active_ ? active_->is_finished() || silence > kRedialTimeout + delay : silence > kRedialTimeout;
-  // After the outage, the takeover waits for a redial and for a keyframe.
-  const bool is_recording = now < outage_time_ + kRedialTimeout + delay &&
-                            (!active_ || active_->is_finished() || active_->heard_time < outage_time_);
-  if ((!has_no_active && !is_recording) || now - view_time_ <= round_trip_ + 2 * get_standby_timeout(delay))
-    return is_recording;
-  outage_time_ = now;
-  return true;
-}
-
-// A replay can merge two recordings of one stream, but would return both of two different streams.
-bool StandbyMonitor::needs_recording(Instant now, Duration delay) {
-  if (needs_recording_without_active(now, delay) || now < recording_end_time_) return true;
-  if (!has_same_stream_ || !active_) return false;
-  if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) needs_recording_ = false;
-  needs_recording_ |= now - view_time_ > delay;
-  return needs_recording_;
+// Without an active publisher no cut continues the stream, so the takeover after an outage omits its input.
+bool StandbyMonitor::needs_recording(Instant now, Duration delay, Duration timeout) {
+  start_time_ = std::min(start_time_, now);
+  if (!active_ || active_->is_finished()) {
+    needs_recording_ |= now - std::max(view_time_, start_time_) > round_trip_ + 2 * get_standby_timeout(delay);
+  } else if (now - active_->heard_time < round_trip_ + get_standby_timeout(delay)) {
+    needs_recording_ = false;
+  } else {
+    needs_recording_ |= now - active_->heard_time > timeout;
+  }
+  return needs_recording_ || now < recording_end_time_;
 }
 
 Duration StandbyMonitor::estimate_transit(Duration delay) const {
@@ -373,14 +365,20 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
     }
   }
   const Checkpoint& next = *std::ranges::lower_bound(checkpoints_, end, {}, &Checkpoint::end);
-  return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen,
-          find_keyframe(history, next.time + input_lag)};
+  const auto keyframe = find_keyframe(history, next.time + input_lag);
+  // A loss in this input has spoiled the fingerprint, and the active publisher has aired this very keyframe.
+  const auto position = next.end == end && next.payload_hash
+                            ? history.find_payload(*next.payload_hash, next.time + input_lag, kMaxArrivalError)
+                            : std::nullopt;
+  if (position && *position > keyframe)
+    return {EpochCut{next.epoch, end, next.timestamp, true}, next, *position, (*position - 1)->arrival_time};
+  return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen, keyframe};
 }
 
 // In a loop, the times have chosen the pass.
 EpochJoin StandbyMonitor::classify_join(const InputHistory& history, const Takeover& takeover) const {
   if (!takeover.cut->is_seamless) return EpochJoin::kNewStream;
-  const bool is_unique = !active_->loop_status.is_looping && history.find_unique_index(takeover.checkpoint.fingerprint);
+  const bool is_unique = !active_->loop_period && history.find_unique_index(takeover.checkpoint.fingerprint);
   return is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
 }
 
@@ -418,7 +416,6 @@ bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& histor
   return pause.start_time >= active_->heard_time - timeout / 2 && is_recent(pause, redial_timeout);
 }
 
-// With another stream, the standby could not record its input during the wait for a gateway.
 void StandbyMonitor::detect_dropout(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   if (!has_same_stream_ || active_->is_finished() || view_time_ - active_->heard_time < timeout) return;
@@ -426,15 +423,12 @@ void StandbyMonitor::detect_dropout(Instant now, const InputHistory& history, Du
   has_possible_dropout_ |= pause.end_time - pause.start_time >= timeout / 2;
 }
 
-bool StandbyMonitor::defer_takeover(Instant now, const InputHistory& history, Duration delay,
-                                    std::optional<Instant> missing_copy_time) {
-  detect_dropout(now, history, delay);
-  // No packet could air without a gateway.
-  const bool awaits_gateway = has_possible_dropout_ && view_time_ < isolation_time_ + kPeerReportTimeout;
-  if (!awaits_gateway && !is_own_fault_likely(now, history, delay, missing_copy_time)) return false;
-  // If the active publisher has failed after all, `history` has the only copy of the packets before the pause.
-  needs_recording_ |= has_same_stream_ && view_time_ - active_->heard_time > delay;
-  return true;
+// Subscribers that learn of a cut late skip what they have released since. That loses nothing only if this publisher
+// has the same packets, and has them no earlier: a lead makes `start_time` later than the arrival before the cut.
+bool StandbyMonitor::awaits_gateway(const Takeover& takeover) const {
+  if (view_time_ >= isolation_time_ + kPeerReportTimeout || active_->is_finished()) return false;
+  return !takeover.cut->is_seamless || has_possible_dropout_ ||
+         takeover.start_time > (takeover.first_packet - 1)->arrival_time;
 }
 
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
@@ -488,12 +482,14 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
     if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
     return {};
   }
-  if (defer_takeover(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
+  detect_dropout(now, history, delay);
+  if (is_own_fault_likely(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
   // This publisher's input has failed too, and earlier.
   if (!position && find_content(history, is_copy_due ? history.find_after(copy_time) : later_input) == history.end())
     return {};
 
   Takeover takeover = choose_cut(history, delay, input_lag);
+  if (awaits_gateway(takeover)) return {};
   takeover.join = classify_join(history, takeover);
   takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
   takeover.reason = "input_incomplete";

@@ -53,8 +53,9 @@ class StandbyMonitor {
   bool is_awaiting_copy(Instant now, Duration delay) const {
     return now - copy_wait_time_ < get_standby_timeout(delay);
   }
-  // True while it is unknown whether any publisher records the same stream, and `history` is about to discard it.
-  bool needs_recording(Instant now, Duration delay);
+  // True from the time at which it has heard no active publisher for `timeout`, until it hears one. If the feed had
+  // none when the ingests last answered, it is true as soon as they have fallen silent.
+  bool needs_recording(Instant now, Duration delay, Duration timeout);
   // How much earlier this publisher gets the stream than the active one. `history` has to cover that in addition.
   Duration get_input_lead() const { return input_lead_; }
 
@@ -90,14 +91,11 @@ class StandbyMonitor {
   // counts only for the first two timeouts of the silence.
   bool is_own_fault_likely(Instant now, const InputHistory& history, Duration delay,
                            std::optional<Instant> missing_copy_time) const;
-  // As needs_recording, for an outage that began without an active publisher.
-  bool needs_recording_without_active(Instant now, Duration delay);
   // Sets `has_possible_dropout_`.
   void detect_dropout(Instant now, const InputHistory& history, Duration delay);
-  // True if is_own_fault_likely, or if no gateway can tell whether the active publisher has aired a possible dropout.
-  // It then starts the recording after a silence of `delay`.
-  bool defer_takeover(Instant now, const InputHistory& history, Duration delay,
-                      std::optional<Instant> missing_copy_time);
+  // True if `takeover` costs packets in case the active publisher still airs through another ingest, and no gateway has
+  // had the time to tell. Nothing could air here without one.
+  bool awaits_gateway(const Takeover& takeover) const;
   void add_checkpoint(Checkpoint checkpoint, Duration delay);
   // The end of a pause of both inputs directly after `match`. Without one, the time of its checkpoint.
   Instant find_resume_time(const InputHistory& history, const Match& match, Duration delay) const;
@@ -139,7 +137,7 @@ class StandbyMonitor {
   Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.
   bool needs_recording_ = false;
   Instant recording_end_time_ = kLongAgo;  // By then, this input has passed a restarted publisher's downtime.
-  Instant outage_time_ = kLongAgo;         // The last time in an outage that began without an active publisher.
+  Instant start_time_ = kNever;            // Of the first call of needs_recording.
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
   Duration input_lead_{};

@@ -6,6 +6,8 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxEpochCount = 32;
+// The active publisher, its predecessor, and those between them that have aired nothing.
+constexpr size_t kMaxAnchorIndexCount = 8;
 // Four intervals between checkpoints, because the packet rate varies.
 constexpr Duration kMaxUnannouncedInput = 1s;
 // A step of 2^15 RTP sequence numbers would be one back.
@@ -54,15 +56,29 @@ void SuccessionLog::describe_predecessor(const PublishRequest& request, PublishR
   reply.max_unannounced_count = static_cast<uint64_t>(std::min(count, kMaxUnannouncedCount));
 }
 
-bool SuccessionLog::has_first_payload(uint64_t hash) const {
-  return std::ranges::any_of(publishers_, [&](const ActivePublisher& publisher) {
-    return publisher.first_packet && publisher.first_packet->payload_hash == hash;
-  });
+std::optional<Duration> SuccessionLog::find_loop_period(EpochId epoch) const {
+  const auto publisher = std::ranges::find(publishers_, epoch, &ActivePublisher::epoch);
+  return publisher != publishers_.end() ? publisher->loop_period : std::nullopt;
 }
 
-LoopStatus SuccessionLog::get_loop_status(EpochId epoch) const {
-  const auto publisher = std::ranges::find(publishers_, epoch, &ActivePublisher::epoch);
-  return publisher != publishers_.end() ? publisher->loop_status : LoopStatus{};
+uint64_t SuccessionLog::record_anchors(Instant now, const PublishRequest& request) {
+  auto anchors = std::ranges::find(anchors_, request.term.publisher_id, &PublisherAnchors::publisher_id);
+  if (!request.anchors) return anchors != anchors_.end() ? anchors->index.get_end_index() : 0;
+  if (anchors == anchors_.end()) {
+    if (anchors_.size() == kMaxAnchorIndexCount) anchors_.erase(anchors_.begin());
+    anchors = anchors_.insert(anchors_.end(), {request.term.publisher_id});
+  }
+  anchors->index.add_list(now, *request.anchors);
+  return anchors->index.get_end_index();
+}
+
+ProbeResult SuccessionLog::search_probes(Instant now, const PublishRequest& request, const DigestList& probes) const {
+  const ActivePublisher* const publisher = find_predecessor(request);
+  const auto anchors = publisher != nullptr
+                           ? std::ranges::find(anchors_, publisher->term.publisher_id, &PublisherAnchors::publisher_id)
+                           : anchors_.end();
+  if (anchors == anchors_.end()) return {probes.get_end_index()};
+  return anchors->index.search_probes(now, probes, !publisher->loop_period);
 }
 
 // Terms cannot decide this, because ingests that restart give out lower ones.

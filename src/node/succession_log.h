@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/anchor_index.h"
 #include "node/publish_messages.h"
 
 namespace feedrelay {
@@ -19,15 +20,22 @@ class SuccessionLog {
   std::optional<FirstPacket> find_successor_start(Instant now, const PublishRequest& request) const;
   // Sets PublishReply::announced_end and PublishReply::max_unannounced_count, for the publisher of `request`.
   void describe_predecessor(const PublishRequest& request, PublishReply& reply) const;
-  // True if an epoch has begun with a payload of `hash`.
-  bool has_first_payload(uint64_t hash) const;
-  // The default rules out no period.
-  LoopStatus get_loop_status(EpochId epoch) const;
+  std::optional<Duration> find_loop_period(EpochId epoch) const;
+  // `request` is accepted, and has a term. Returns PublishReply::anchor_end.
+  uint64_t record_anchors(Instant now, const PublishRequest& request);
+  // Among the anchors of the predecessor of `request`, which has arrived at `now` with `probes`.
+  ProbeResult search_probes(Instant now, const PublishRequest& request, const DigestList& probes) const;
 
  private:
+  struct PublisherAnchors {
+    uint64_t publisher_id = 0;
+    AnchorIndex index;
+  };
+
   const ActivePublisher* find_predecessor(const PublishRequest& request) const;
 
   std::vector<ActivePublisher> publishers_;  // One for each epoch with packets.
+  std::vector<PublisherAnchors> anchors_;    // Of the last publishers, the oldest first.
 };
 
 }  // namespace feedrelay

@@ -28,8 +28,12 @@ bool TentativeInput::release_held_input() {
 }
 
 void TentativeInput::discard_waiting_input() {
+  if (waiting_epoch_) options_.publication->epochs.erase(waiting_epoch_->id);
+  keep_waiting_input();
+}
+
+void TentativeInput::keep_waiting_input() {
   if (!waiting_epoch_) return;
-  options_.publication->epochs.erase(waiting_epoch_->id);
   options_.publication->waiting_epoch.reset();
   waiting_epoch_.reset();
   held_count_ = 0;

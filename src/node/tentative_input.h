@@ -23,8 +23,10 @@ class TentativeInput {
   size_t get_held_count() const { return held_count_; }
   // The next input is no longer held back. Returns true if add_held_input has written it.
   bool release_held_input();
-  // The wait is over, so its input is stamped or is not needed.
+  // The wait is over, and its input is stamped or is not needed.
   void discard_waiting_input();
+  // The wait is over, and its input is to be saved as it is.
+  void keep_waiting_input();
 
  private:
   struct TentativeEpoch {

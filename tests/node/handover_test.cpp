@@ -1,6 +1,4 @@
 // Where one publisher's packets end and the next one's begin, if neither is a standby.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -9,6 +7,10 @@ namespace {
 class HandoverTest : public StandbyTest {
  protected:
   explicit HandoverTest(Duration delay = kDelay) : StandbyTest({.has_standby = false, .delay = delay}) {}
+
+  // As the subscriber has reported the last change of the epoch.
+  EpochJoin get_join() const { return joins_.at(joins_.size() - 1).get_join(); }
+  bool is_tail_unknown() const { return joins_.at(joins_.size() - 1).is_tail_unknown(); }
 
   PublisherHost& spare_ = standby_;
 };
@@ -40,6 +42,7 @@ TEST_P(OverlapTest, TheSuccessorOfAStoppedPublisherContinuesAtTheNextPayload) {
   encode_for(2s - GetParam().duration);
   expect_whole_stream(120ms);
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+  EXPECT_EQ(get_join(), EpochJoin::kExact);
 }
 
 TEST_P(OverlapTest, TheSuccessorOfAKilledPublisherRepeatsNoPayload) {
@@ -62,7 +65,7 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
-// An open bug: no process that the publisher reaches knows the last number.
+// Only the spool knows the last number.
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
   encode_for(2s);
   kill_publisher(main_);
@@ -70,10 +73,13 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
   restart_ingest(kIngest1);
   restart_relay(kGateway);
   encode_for(1s);
+  const PacketHeader last = main_.headers.at(399);
+  main_.publication = std::make_shared<PublicationState>();
+  main_.publication->spool_history = {.last_position = StreamPosition{last.epoch, last.sequence + 1},
+                                      .last_timestamp = last.timestamp};
   start_publisher(main_);
   encode_for(4s);
-  const uint16_t rtp_step = get_rtp_step(find_takeover());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rtp_step, 1), "rtp_step");
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1 + 399 - releases_.at(find_takeover() - 1).payload);
 }
 
 TEST_F(HandoverTest, RtpSequenceNumbersAdvanceIfOnlyAnIdleIngestRemains) {
@@ -201,14 +207,14 @@ TEST_F(HandoverTest, ASuccessorWithAMuchLaterCopyRepeatsNoPayload) {
   EXPECT_TRUE(are_payloads_ascending());
 }
 
-// An open bug: the ingests no longer hold the payloads that this input begins with.
+// The ingests no longer hold the packets that this input begins with.
 TEST_F(HandoverTest, ASuccessorWhoseCopyIsLaterThanTheDelayRepeatsNoPayload) {
   spare_.encoder.latency_packets = 700;
   encode_for(5s);
   finish_publisher(main_);
   start_publisher(spare_);
   encode_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+  expect_whole_stream(3520ms);
 }
 
 struct LaterCopy {
@@ -231,6 +237,9 @@ class LaterCopyHandoverTest : public HandoverTest, public testing::WithParamInte
     if (start_offset >= 0s) start_publisher(spare_);
     encode_for(4s - std::max(start_offset, Duration{}));
     expect_whole_stream(lag + 20ms);
+    // The subscriber enters the epoch one delay after its acceptance, even if the input has yet to reach the join.
+    const bool is_decided = lag - std::max(start_offset, Duration{}) < kDelay;
+    EXPECT_EQ(get_join(), is_decided ? EpochJoin::kExact : EpochJoin::kEstimated);
     EXPECT_EQ(get_rtp_step(find_takeover()), 1);
   }
 };
@@ -238,17 +247,19 @@ INSTANTIATE_TEST_SUITE_P(Inputs, LaterCopyHandoverTest,
                          testing::Values(LaterCopy{300ms, 0ms}, LaterCopy{1s, -120ms}, LaterCopy{1s, 0ms, 40},
                                          LaterCopy{1s, 400ms}, LaterCopy{1s, 950ms}, LaterCopy{1500ms, 100ms},
                                          LaterCopy{1300ms, 1s}, LaterCopy{2s, 1s}, LaterCopy{2s, 500ms},
-                                         LaterCopy{2s, 0ms}));
+                                         LaterCopy{2s, 0ms}, LaterCopy{3500ms, -200ms}, LaterCopy{3500ms, 1s},
+                                         LaterCopy{3500ms, 3s}, LaterCopy{3500ms, 3400ms}));
 
 TEST_P(LaterCopyHandoverTest, ContinuesAfterAStoppedPublisher) {
   expect_seamless_handover([this] { finish_publisher(main_); });
+  EXPECT_FALSE(is_tail_unknown());
 }
 
 TEST_P(LaterCopyHandoverTest, ContinuesAfterAKilledPublisher) {
   expect_seamless_handover([this] { kill_publisher(main_); });
 }
 
-// The parameter is the number of payloads that both publishers get. It is too small for a fingerprint.
+// The parameter is the number of payloads that both publishers get. They follow the last listed anchor.
 class ShortOverlapTest : public HandoverTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(PayloadCounts, ShortOverlapTest, testing::Range(1, 5));
 
@@ -260,6 +271,17 @@ TEST_P(ShortOverlapTest, ALaterCopyRepeatsNoPayload) {
   start_publisher(spare_);
   encode_for(2s);
   expect_whole_stream(1020ms);
+}
+
+TEST_P(ShortOverlapTest, ALaterCopyRepeatsNoPayloadOfAKilledPublisher) {
+  spare_.encoder.latency_packets = 1s / kPacketInterval;
+  encode_for(4s);
+  network_.run_for(50ms);  // It sends its last packets.
+  kill_publisher(main_);
+  encode_for(1s - GetParam() * kPacketInterval);
+  start_publisher(spare_);
+  encode_for(2s);
+  expect_whole_stream(1070ms);
 }
 
 // The successor's copy is 600 ms later, and both publishers get 10 payloads.
@@ -277,13 +299,9 @@ class RepeatedOverlapTest : public HandoverTest {
     encode_for(duration);
     cut_links_.clear();
   }
-  // For open bugs, in which the overlap airs twice. `input_duration` is that of the successor's input.
-  void check_release_count(Duration input_duration) {
-    network_.run_for(kDelay + 1s);
-    const size_t payload_count = (4s + input_duration) / kPacketInterval - kOverlapCount;
-    EXPECT_EQ(gap_count_, 0);
-    ASSERT_GE(releases_.size(), payload_count);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), payload_count), std::to_string(payload_count + kOverlapCount));
+  void expect_exact_join() {
+    expect_whole_stream(kCopyLag + 20ms);
+    EXPECT_EQ(get_join(), EpochJoin::kExact);
   }
 
  private:
@@ -291,22 +309,20 @@ class RepeatedOverlapTest : public HandoverTest {
   static constexpr int kOverlapCount = 10;
 };
 
-// The input has too few runs of identical payloads for a probe until the wait for its result has ended.
-TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceIfPaddingDelaysTheFirstProbe) {
+TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceIfLongPaddingFollowsItsOnlyAnchor) {
   main_.encoder.get_payload =
       spare_.encoder.get_payload = [](uint64_t number) { return number % 100 == 90 ? number : kNullPayload; };
   start_handover();
   encode_for(2s);
-  check_release_count(2s);
+  expect_exact_join();
 }
 
-// The overlap has 3 runs, too few for a fingerprint, and its first payload is not unique.
 TEST_F(RepeatedOverlapTest, AnOverlapThatBeginsWithPaddingAirsOnce) {
   main_.encoder.get_payload =
       spare_.encoder.get_payload = [](uint64_t number) { return number % 10 == 5 ? number : kNullPayload; };
   start_handover();
   encode_for(2s);
-  check_release_count(2s);
+  expect_exact_join();
 }
 
 // The packets of the overlap have expired at the ingests when the first probe arrives.
@@ -314,15 +330,56 @@ TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceAfterALateAcceptance) {
   start_handover();
   cut_off_successor_for(2s);
   encode_for(2s);
-  check_release_count(4s);
+  expect_exact_join();
 }
 
-// Only kIngest1 holds the predecessor's packets, so no probe finds the overlap.
+// Equal padding proves nothing, so it airs again.
+TEST_F(RepeatedOverlapTest, AnOverlapOfOnlyPaddingCostsNoPayload) {
+  main_.encoder.get_payload = spare_.encoder.get_payload = [](uint64_t number) {
+    return number >= 780 && number < 820 ? kNullPayload : number;
+  };
+  start_handover();
+  encode_for(2s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(std::ranges::count_if(releases_, [](const Release& release) { return release.payload != kNullPayload; }),
+            1190 - 40);
+  EXPECT_EQ(get_join(), EpochJoin::kEstimated);
+}
+
+// Without an answer, the input has to air unchecked or miss its slots.
+TEST_F(HandoverTest, ASuccessorWhoseProbesGetNoAnswerReportsAnEstimatedJoin) {
+  spare_.encoder.latency_packets = 3s / kPacketInterval;
+  spare_.encoder.get_payload = [](uint64_t number) { return number >= 400 ? std::optional(number) : std::nullopt; };
+  encode_for(4500ms);
+  finish_publisher(main_);
+  start_publisher(spare_);
+  encode_for(495ms);
+  cut_off(kStandby);
+  encode_for(1200ms);
+  cut_links_.clear();
+  encode_for(3s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(releases_.at(find_takeover()).payload, 400);
+  EXPECT_EQ(gap_count_, 0);
+  EXPECT_EQ(get_join(), EpochJoin::kEstimated);
+}
+
+TEST_F(HandoverTest, ARestartAfterAStopStartsANewStreamWithAKnownTail) {
+  encode_for(2s);
+  finish_publisher(main_);
+  encode_for(1s);
+  start_publisher(spare_);
+  encode_for(4s);
+  EXPECT_EQ(get_join(), EpochJoin::kNewStream);
+  EXPECT_FALSE(is_tail_unknown());
+}
+
+// Only kIngest1 holds the predecessor's packets.
 TEST_F(RepeatedOverlapTest, AnOverlapAirsOnceIfThePredecessorsIngestFails) {
   start_handover();
   cut_links_ = {{kMain, kIngest1}, {kStandby, kIngest1}, {kGateway, kIngest1}};
   encode_for(2s);
-  check_release_count(2s);
+  expect_exact_join();
 }
 
 // The successor is accepted before its first probe.
@@ -497,11 +554,12 @@ TEST_F(OverlappingLoopTest, ACopyThatIsLaterByOverHalfOfAPeriodRepeatsNoPayload)
   expect_whole_stream(220ms);
 }
 
-// An open bug: this input equals a copy that is later by 4 packets.
-TEST_F(OverlappingLoopTest, ACopyThatIsLaterByOverAPeriodRepeatsNoPass) {
+// This input equals a copy that is later by 4 packets, so a pass airs twice.
+TEST_F(OverlappingLoopTest, ACopyThatIsLaterByOverAPeriodJoinsAsEstimated) {
   spare_.encoder.latency_packets = 70;
   run_handover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1200 - 70), "releases_");
+  EXPECT_EQ(releases_.size(), 1200 - 4);
+  EXPECT_EQ(get_join(), EpochJoin::kEstimated);
 }
 
 TEST_F(HandoverTest, RecurringPaddingIsNoLaterCopy) {
@@ -531,8 +589,8 @@ TEST_F(HandoverTest, AnotherStreamWithAFewEqualPayloadsIsNoLaterCopy) {
   EXPECT_EQ(releases_.size(), 800 + 800);
 }
 
-// An open bug: the subscriber has released the successor's packets before anyone can tell it of these.
-TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSlotOfItsSuccessor) {
+// The subscriber has released the successor's packets before anyone can tell it how many the predecessor had.
+TEST_F(HandoverTest, ReportsAnUnknownTailIfThePredecessorReturnsAfterTheFirstSlotOfItsSuccessor) {
   encode_for(2s);
   cut_off(kMain);
   encode_for(1s);
@@ -541,7 +599,9 @@ TEST_F(HandoverTest, ReportsTheLastPacketsOfAPublisherThatReturnsAfterTheFirstSl
   cut_links_.clear();
   encode_for(1s);
   network_.run_for(kDelay + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size() + gap_packet_count_, 1600), "gap_packet_count_");
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_TRUE(is_tail_unknown());
+  EXPECT_TRUE(main_.saved_payloads.contains(599));
 }
 
 // Its last heartbeat before the outage is later than all packets that it repairs.

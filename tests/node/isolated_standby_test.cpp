@@ -49,7 +49,6 @@ TEST_P(IsolatedStandbyTest, RecordsAllInputAndTakesOverIfTheActivePublisherHasDi
   EXPECT_EQ(standby_.saved_payloads.size(), expected_count);
 }
 
-// An open bug: a standby with another stream takes over at its own ingest.
 TEST_F(StandbyTest, APartitionedStandbyWithAnotherStreamRetractsNoPacket) {
   standby_.encoder.get_payload = [](uint64_t number) {
     return number >= 800 && number < 900 ? std::nullopt : std::optional(1'000'000 + number);
@@ -60,7 +59,26 @@ TEST_F(StandbyTest, APartitionedStandbyWithAnotherStreamRetractsNoPacket) {
   cut_links_.clear();
   encode_for(4s);
   network_.run_for(kDelay + 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.size(), 1900), "releases_");
+  EXPECT_EQ(releases_.size(), 1900);
+}
+
+// The parameters are the duration of the isolation, and the lead of the standby's copy.
+class EarlierCopyTest : public StandbyTest, public testing::WithParamInterface<std::tuple<Duration, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(DurationsAndLeads, EarlierCopyTest,
+                         testing::Combine(testing::Values(1500ms, 6s), testing::Values(0ms, 40ms, 300ms)));
+
+TEST_P(EarlierCopyTest, APartitionOfTheStandbyCostsNoPacket) {
+  const auto [duration, lead] = GetParam();
+  main_.encoder.latency_packets = lead / kPacketInterval;
+  encode_for(4s);
+  cut_links_ = {{kStandby, kIngest0}, {kMain, kIngest1}, {kGateway, kIngest1}};
+  encode_for(duration);
+  cut_links_.clear();
+  encode_for(4s);
+  network_.run_for(kDelay + 1s);
+  EXPECT_EQ(gap_count_, 0);
+  EXPECT_TRUE(are_payloads_ascending());
+  EXPECT_EQ(releases_.size(), (8s + duration - lead) / kPacketInterval);
 }
 
 // The active publisher dies 20 ms before a pause of the encoder, and the gateway reaches no ingest for 2175 ms.

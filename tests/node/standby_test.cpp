@@ -688,14 +688,35 @@ TEST_F(BackupEncoderTest, TakesOverAtAKeyframeWhenTheMainEncoderSendsStuffing) {
   EXPECT_EQ(std::ranges::count(releases_, kNullPayload, &Release::payload), 0);
 }
 
-// An open bug.
 TEST_F(BackupEncoderTest, RecordsWhatAPublisherThatDiesInAnOutageDoesNot) {
   cut_off(kStandby);
   kill_publisher(main_);
   encode_for(10s);
   cut_links_.clear();
   encode_for(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(standby_.saved_payloads.contains(kBackupBase + 1000)), "saved_payloads");
+  for (uint64_t number = 400; number < 3200; ++number)
+    ASSERT_TRUE(standby_.saved_payloads.contains(kBackupBase + number)) << number;
+}
+
+TEST_F(BackupEncoderTest, RecordsIfItStartsInAnOutage) {
+  cut_off(kStandby);
+  kill_publisher(main_);
+  start_publisher(standby_);
+  encode_for(5s);
+  EXPECT_EQ(standby_.saved_payloads.size(), 1000);
+}
+
+TEST_F(BackupEncoderTest, RecordsItsHistoryIfItIsStoppedEarlyInAnOutage) {
+  cut_off(kStandby);
+  kill_publisher(main_);
+  encode_for(1s);
+  finish_publisher(standby_);
+  EXPECT_EQ(standby_.saved_payloads.size(), 600);
+}
+
+TEST_F(BackupEncoderTest, RecordsNothingIfItIsStoppedBesideTheActivePublisher) {
+  finish_publisher(standby_);
+  EXPECT_TRUE(standby_.saved_payloads.empty());
 }
 
 TEST_F(BackupEncoderTest, WaitsForContentThatTheActivePublisherHolds) {

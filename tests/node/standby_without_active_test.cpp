@@ -1,6 +1,4 @@
 // A standby at the start of a match, while the feed has no active publisher.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/venue_fixture.h"
 
 namespace feedrelay {
@@ -37,7 +35,7 @@ TEST_P(OutageWithoutActiveTest, TheStandbyRecordsAllInput) {
 // The standby has waited for 4 s at ingests that know no publisher.
 class IdleStandbyTest : public StandbyTest {
  protected:
-  IdleStandbyTest() : StandbyTest({.has_standby = false, .main_transit = 30ms}) {
+  IdleStandbyTest() : StandbyTest({.has_standby = false, .main_transit = 30ms, .has_publications = true}) {
     kill_publisher(main_);
     for (const HostId ingest : {kIngest0, kIngest1}) restart_ingest(ingest);
     network_.run_for(8s);
@@ -47,13 +45,15 @@ class IdleStandbyTest : public StandbyTest {
   }
 };
 
-TEST_F(IdleStandbyTest, AnotherStreamIsNotRecordedIfAPublisherStartsDuringTheOutage) {
+TEST_F(IdleStandbyTest, RecordsOutsideTheFeedIfAPublisherStartsDuringTheOutage) {
   standby_.encoder.get_payload = [](uint64_t number) { return 1'000'000 + number; };
   cut_off(kStandby);
   start_publisher(main_);
   encode_for(3 * kDelay);
   ASSERT_FALSE(releases_.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(standby_.saved_payloads.empty()), "saved_payloads");
+  const EpochRecord& record = standby_.publication->epochs.at(standby_.headers.at(1'000'000).epoch);
+  EXPECT_EQ(record.role, EpochRole::kStandby);
+  EXPECT_EQ(record.link, std::nullopt);
 }
 
 // The parameter is the time in milliseconds from the main publisher's start to the encoder's.

@@ -239,6 +239,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   PublisherHost main_;
   PublisherHost standby_;
   std::vector<Release> releases_;
+  std::vector<JoinFlags> joins_;  // Of each change of the epoch.
   size_t gap_count_ = 0;
   uint64_t gap_packet_count_ = 0;
 
@@ -264,6 +265,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     ++gap_count_;
     gap_packet_count_ += range.get_size();
   }
+  void on_epoch_join(JoinFlags flags) override { joins_.push_back(flags); }
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   void on_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
