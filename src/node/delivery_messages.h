@@ -46,7 +46,7 @@ struct DeliverySpan {
   Duration gap_lead{};
   // The rest is set only in a gap.
   std::optional<SpanAnchor> start_anchor{};  // Unset before the subscription's first packet.
-  std::optional<SpanAnchor> end_anchor{};    // Set if a packet ends the gap.
+  std::optional<SpanAnchor> end_anchor{};    // Set if a packet ends the gap, or a new epoch is heard.
   std::string reason{};                      // Of a suspension, or of a loss at an output. In snake_case.
   bool has_two_failed_edges = false;         // In kLastMile: the links to at least two edges have failed.
 

@@ -361,6 +361,7 @@ void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count
 
 void DeliveryReporter::start_span(Instant time, DeliveryState state) {
   current_.end = std::max(current_.start, time - acceptance_time_);
+  if (!current_.end_anchor) current_.end_anchor = find_end_anchor();
   if (closed_.size() == kMaxClosedSpanCount) closed_.erase(closed_.begin());
   closed_.push_back(current_);
   closed_packets_ += current_.released_packets;
@@ -377,9 +378,21 @@ void DeliveryReporter::start_span(Instant time, DeliveryState state) {
   has_news_ = true;
 }
 
+// Of a gap that no packet ends. The last release may be hours old, and its epoch another, so its anchor may be wrong by
+// the drift and by a change of the delay.
+std::optional<SpanAnchor> DeliveryReporter::find_end_anchor() const {
+  const Epoch* epoch = feed_.find_newest_epoch();
+  const Instant time = acceptance_time_ + current_.end;
+  if (current_.state <= DeliveryState::kDelivering || epoch == nullptr || epoch->get_last_slot() < time ||
+      (last_mark_ && last_mark_->anchor.position.epoch == epoch->get_id())) {
+    return std::nullopt;
+  }
+  return SpanAnchor{{epoch->get_id(), epoch->get_info().first_sequence}, epoch->get_timestamp(time)};
+}
+
 // The packet of `mark` ends the current span.
 void DeliveryReporter::close_gap(const Mark& mark, DeliveryState state) {
-  if (current_.state != DeliveryState::kStarting) current_.end_anchor = mark.anchor;
+  if (current_.state > DeliveryState::kDelivering) current_.end_anchor = mark.anchor;
   start_span(mark.time, state);
 }
 
@@ -400,8 +413,9 @@ Buffer DeliveryReporter::encode_report(bool is_final) {
   report.host_id = listener_.get_host_id();
   report.spans.assign(closed_.begin(), closed_.begin() + count_fitting_spans(closed_.begin(), closed_.end()));
   DeliverySpan& span = report.spans.emplace_back(current_);
+  span.end_anchor = find_end_anchor();
   // Unless it goes on, the gap has ended at that release.
-  if (first_pending_release_ && span.state != DeliveryState::kStarting) {
+  if (first_pending_release_ && span.state > DeliveryState::kDelivering) {
     span.end = std::max(span.start, first_pending_release_->time - acceptance_time_);
     span.end_anchor = first_pending_release_->anchor;
   }

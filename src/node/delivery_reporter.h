@@ -103,6 +103,7 @@ class DeliveryReporter final : public SuspensionListener {
   bool is_summarizing(Instant now) const;
   void enter_gap(Instant now, Cause cause, uint64_t packet_count);
   void start_span(Instant time, DeliveryState state);
+  std::optional<SpanAnchor> find_end_anchor() const;
   void close_gap(const Mark& mark, DeliveryState state);
   void add_pending_releases();
   void complete_last_span();

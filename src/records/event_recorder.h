@@ -39,6 +39,7 @@ class EventRecorder {
   // where they stand, and continues their events in records of its own.
   void review(const ClockReading& time, const NetworkConfig& config, std::span<const LinkStatus> links, bool is_leader);
 
+  bool is_feed_recorded(const std::string& feed, WallTime now) const { return feeds_.is_recorded(feed, now); }
   bool is_reachable(Instant now, const std::string& node) const;
   // Whether the gateway `node` is reachable, and copies from `region`.
   bool has_source_region(Instant now, const std::string& node, const std::string& region) const;

@@ -92,6 +92,13 @@ void FeedRecorder::review_config(const ClockReading& time, const NetworkConfig& 
   });
 }
 
+bool FeedRecorder::is_recorded(const std::string& feed, WallTime now) const {
+  const auto found = histories_.find(feed);
+  if (found == histories_.end() || found->second.is_removed()) return false;
+  const History& history = found->second;
+  return now - std::max({history.on_air_end, history.off_air_end, history.failure_end}) < 2 * kMaxCheckpointInterval;
+}
+
 void FeedRecorder::note_record(const Record& record) {
   if (record.event == EventKind::kPublisherHeard) return roster_.note_record(record);
   WallTime History::*field = record.is_feed_event() ? &History::failure_end : nullptr;

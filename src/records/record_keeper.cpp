@@ -44,6 +44,8 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       run_start_time_(now),
       resume_time_(now) {
   set_config(std::move(config));
+  subscriptions_.set_feed_check(
+      [this](const std::string& feed, WallTime time) { return events_.is_feed_recorded(feed, time); });
 }
 
 void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {

@@ -48,8 +48,8 @@ bool needs_confirmation(DeliveryState state) {
          state == DeliveryState::kLastMile;
 }
 
-bool is_valid_report(const DeliveryReport& report, const NetworkConfig& config) {
-  return !report.spans.empty() && report.age <= kMaxAge && config.find_feed(report.feed) != nullptr &&
+bool is_valid_report(const DeliveryReport& report) {
+  return !report.spans.empty() && report.age <= kMaxAge &&
          std::ranges::all_of(report.spans, [&](const DeliverySpan& span) {
            return 0s <= span.start && span.start <= span.end && span.end <= report.age &&
                   span.state <= DeliveryState::kKeyframeWait && is_valid_reason(span.reason) &&
@@ -65,8 +65,14 @@ void SubscriptionRecorder::receive_batch(const ClockReading& time, const Network
     if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge, forwarded.peer);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
-    if (is_valid_report(*report, config)) record_report(time, config.delay, edge, forwarded, *report, publishes_all);
+    if (is_valid_report(*report) && has_feed(time, config, report->feed))
+      record_report(time, config.delay, edge, forwarded, *report, publishes_all);
   }
+}
+
+bool SubscriptionRecorder::has_feed(const ClockReading& time, const NetworkConfig& config,
+                                    const std::string& feed) const {
+  return config.find_feed(feed) != nullptr || (is_feed_recorded_ && is_feed_recorded_(feed, time.wall_time));
 }
 
 bool SubscriptionRecorder::is_checkpoint_due(Instant now, const Subscription& subscription) const {
@@ -255,14 +261,15 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
     if (subscription.rejection_time && time.now - subscription.heard_time > kSilenceTimeout) {
       abandon_rejected(time, subscription);
     } else if (is_overdue) {
-      review_overdue(time.now, config, subscription);
+      review_overdue(time, config, subscription);
       if (subscription.record->status == RecordStatus::kSilent) silent_records.push_back(subscription.record.get());
     }
   }
   rejected_clients_.clear();
   if (silent_records.empty()) return;
-  abandon_silent(time.wall_time, silent_records);
   review_duplicates(time, silent_records);
+  std::erase_if(silent_records, [](const Record* record) { return record->status != RecordStatus::kSilent; });
+  if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
 }
 
 // An edge reports a rejection only for an open connection. The certificate in `record` outlasts that, and any restart.
@@ -288,13 +295,14 @@ void SubscriptionRecorder::abandon_rejected(const ClockReading& time, const Subs
   ledger_.merge(abandoned);
 }
 
-void SubscriptionRecorder::review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription) {
+void SubscriptionRecorder::review_overdue(const ClockReading& time, const NetworkConfig& config,
+                                          const Subscription& subscription) {
   const Record& record = *subscription.record;
   if (record.status != RecordStatus::kOpen) return;
-  if (now - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
+  if (time.now - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
     // The reports of a feed that has left the configuration are ignored.
-    const bool has_feed = config.find_feed(record.subject) != nullptr;
-    ledger_.merge(change_status(record, has_feed ? RecordStatus::kSilent : RecordStatus::kAbandoned));
+    ledger_.merge(change_status(
+        record, has_feed(time, config, record.subject) ? RecordStatus::kSilent : RecordStatus::kAbandoned));
   } else if (!subscription.edge.empty()) {
     send_(subscription.edge, encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0}));
   }
@@ -348,10 +356,12 @@ void SubscriptionRecorder::review_duplicates(const ClockReading& time,
   std::vector<Record> changed_records;
   for (const Record* record : silent_records) {
     const Others& other = others.at({record->series.client, record->subject});
-    if (record->status != RecordStatus::kSilent || other.host_ids.empty()) continue;
+    if (other.host_ids.empty()) continue;
     const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
     const uint32_t host_id = subscriptions_.at(record->series).host_id;
-    const bool has_ended = host_id != 0 && other.host_ids.contains(host_id) && silence >= kDuplicateTimeout;
+    // Not at the first review, in which the other one may turn out to be its replacement.
+    const bool has_ended =
+        record->uncovered_silence && host_id != 0 && other.host_ids.contains(host_id) && silence >= kDuplicateTimeout;
     if (record->uncovered_silence && !has_ended) continue;
     Record& changed =
         changed_records.emplace_back(change_status(*record, has_ended ? RecordStatus::kAbandoned : record->status));

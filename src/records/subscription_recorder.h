@@ -19,6 +19,9 @@ namespace feedrelay {
 // Returns true if a signed revocation or suspension applies to `identity`.
 using RevocationCheck = std::function<bool(const Identity& identity)>;
 
+// Returns true if the network has `feed`, although this gateway may have missed the reload that added it.
+using FeedCheck = std::function<bool(const std::string& feed, WallTime now)>;
+
 class SubscriptionRecorder {
  public:
   // Includes several requests for the overdue report, so that ordinary loss marks nobody.
@@ -39,6 +42,7 @@ class SubscriptionRecorder {
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
   void set_revocation_check(RevocationCheck is_revoked) { is_revoked_ = std::move(is_revoked); }
+  void set_feed_check(FeedCheck is_recorded) { is_feed_recorded_ = std::move(is_recorded); }
 
  private:
   struct Subscription {
@@ -68,6 +72,7 @@ class SubscriptionRecorder {
     Instant use_time;
   };
 
+  bool has_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded, double count);
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
@@ -80,7 +85,7 @@ class SubscriptionRecorder {
   std::optional<Instant> find_rights_end(const ClockReading& time, const NetworkConfig& config,
                                          const Record& record) const;
   void abandon_rejected(const ClockReading& time, const Subscription& subscription);
-  void review_overdue(Instant now, const NetworkConfig& config, const Subscription& subscription);
+  void review_overdue(const ClockReading& time, const NetworkConfig& config, const Subscription& subscription);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
   void review_duplicates(const ClockReading& time, const std::vector<const Record*>& silent_records);
 
@@ -88,6 +93,7 @@ class SubscriptionRecorder {
   std::string region_;
   SendToNode send_;
   RevocationCheck is_revoked_;
+  FeedCheck is_feed_recorded_;
   absl::flat_hash_map<SeriesKey, Subscription> subscriptions_;
   uint64_t applied_change_ = 0;
   std::set<std::tuple<std::string, std::string, PeerId>>

@@ -82,6 +82,24 @@ TEST_F(DeliveryRecordsTest, ADeadDuplicateOnAHostThatStillReportsEndsWithoutAGap
   EXPECT_EQ(create_report({.client = "far"})["clients"][0]["unknown_seconds"], 0);
 }
 
+TEST_F(DeliveryRecordsTest, ARestartIsAGapOnlyWithoutAnotherSubscription) {
+  add_subscriber("far", "b-edge");
+  for (Subscriber& subscriber : subscribers_) subscriber.host_id = 7;
+  run_for(5s);
+  subscribers_[0].is_reporting = subscribers_[1].is_reporting = false;
+  for (const auto& [client, edge, downtime] : {std::tuple{"far", "b-edge", 2s}, {"near", "a-edge", 10s}}) {
+    run_for(downtime);
+    add_subscriber(client, edge);
+    subscribers_.back().host_id = 7;
+  }
+  run_for(10s);
+  const json clients = create_report({})["clients"];
+  EXPECT_EQ(clients[0]["gaps"], 0);
+  EXPECT_NEAR(clients[0]["unknown_seconds"], 2.5, 0.6);
+  EXPECT_NEAR(clients[1]["gap_seconds_by_cause"]["unreported"], 12.5, 0.6);
+  EXPECT_EQ(clients[1]["unknown_seconds"], 0);
+}
+
 TEST_F(DeliveryRecordsTest, ASilentDuplicateOnAnotherHostStaysUnknown) {
   add_subscriber("far", "b-edge");
   subscribers_[1].host_id = 7;

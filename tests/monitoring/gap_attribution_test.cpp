@@ -327,6 +327,17 @@ TEST_F(GapAttributionTest, AGatewayShowsAFeedThatItsConfigurationLacks) {
   EXPECT_EQ(feeds[1]["name"], "new-feed");
 }
 
+TEST_F(GapAttributionTest, ALeaderRecordsTheSilentSubscriberOfAFeedThatItLacks) {
+  add_feed_except_at_leader();
+  publishers_.push_back({"new-feed", PublisherState::kSending});
+  run_for(5s);
+  forward_report({"holder", "a-edge", 9},
+                 encode_message(DeliveryReport{9, "new-feed", 1s, false, {{0, kDelivering, 0s, 1s}}}));
+  subscribers_.resize(10, {.is_reporting = false});
+  run_for(10s);
+  EXPECT_THAT(list_outages(), ElementsAre("unreported: holder"));
+}
+
 TEST_F(GapAttributionTest, AnIngestThatHasNotReloadedDoesNotRestoreRemovedFeeds) {
   const std::shared_ptr<const NetworkConfig> old_config = config_;
   reload_config([](NetworkConfig& config) {
