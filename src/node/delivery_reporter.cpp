@@ -265,7 +265,7 @@ DeliveryReporter::Cause DeliveryReporter::find_cause(Instant now) const {
   }
   if (has_stalled) return {DeliveryState::kHost};
   // Between its failures a narrow link looks sound. Its gap keeps that cause for as long as an edge has the feed.
-  const bool is_continued = current_.state == DeliveryState::kLastMile && now - supplied_edge_time_ < kRecoveryTime;
+  const bool is_continued = is_in_last_mile_gap_ && now - supplied_edge_time_ < kRecoveryTime;
   return {is_continued || now - last_mile_time_ < memory ? DeliveryState::kLastMile : DeliveryState::kNetwork};
 }
 
@@ -367,6 +367,9 @@ void DeliveryReporter::start_span(Instant time, DeliveryState state) {
   closed_packets_ += current_.released_packets;
   closed_bytes_ += current_.released_bytes;
   current_ = {.index = current_.index + 1, .state = state, .start = current_.end, .edge = edge_};
+  // A stall of the host or a blocked output interrupts that cause, and does not end it.
+  if (state != DeliveryState::kHost && state != DeliveryState::kOutput)
+    is_in_last_mile_gap_ = state == DeliveryState::kLastMile;
   if (state == closed_.back().state) {
     current_.reason = closed_.back().reason;
     current_.has_two_failed_edges = closed_.back().has_two_failed_edges;

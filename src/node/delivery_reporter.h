@@ -143,6 +143,7 @@ class DeliveryReporter final : public SuspensionListener {
   std::map<std::string, Instant> failure_times_;             // When each edge's link last lost what the edge held.
   std::map<std::string, Instant> outage_times_;              // When each edge's link last did not work.
   bool has_two_failed_edges_ = false;                        // At last_mile_time_.
+  bool is_in_last_mile_gap_ = false;
   Instant report_time_ = kLongAgo;
   bool has_news_ = true;
 

@@ -290,9 +290,13 @@ TEST_F(DeliveryReporterTest, ALastMileGapKeepsItsCauseOnlyWhileAnEdgeHasTheFeed)
   };
   lose_packets();
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile));
+  reporter_.on_late_packet(30ms);
+  reporter_.on_gap(now_, kEpoch, {10, 11});
+  lose_packets();
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kHost, kLastMile));
   offer.penalty = Offer::kNoSupply;
   lose_packets();
-  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kNetwork));
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kLastMile, kHost, kLastMile, kNetwork));
 }
 
 TEST_F(DeliveryReporterTest, FilesAGapUnderTheEdgeFromWhichItsPacketsWereDue) {
