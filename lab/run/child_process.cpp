@@ -47,6 +47,7 @@ pid_t spawn_process(char* const* arguments, char* const* environment, const std:
   if (pid != 0) return pid;
   setpgid(0, 0);
   set_priority(options.priority);
+  if (options.cores) sched_setaffinity(0, sizeof *options.cores, &*options.cores);
   if (!options.outlives_parent) prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(standard_files[0], STDIN_FILENO);
   dup2(standard_files[1], STDOUT_FILENO);

@@ -1,6 +1,7 @@
 // A process that the lab has started.
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -24,6 +25,7 @@ struct ProcessOptions {
   std::optional<int> standard_output;
   bool outlives_parent = false;
   Priority priority = Priority::kNormal;
+  std::optional<cpu_set_t> cores;  // Default: those of this thread.
 };
 
 // Both ends are closed on exec.

@@ -1,5 +1,7 @@
 #include "lab/run/command.h"
 
+#include <sched.h>
+
 #include <CLI/CLI.hpp>
 
 #include "lab/check/scenario_command.h"
@@ -29,6 +31,10 @@ void add_run_command(CLI::App& app, int& exit_status) {
       ->add_option("--subscriber-processes", options->subscriber_process_count,
                    "Subscriptions that are real `feedrelay subscribe` processes; by default up to 16")
       ->check(CLI::Range(size_t{0}, kMaxThreadCount));
+  command
+      ->add_option("--node-cores", options->node_core_count,
+                   "Run relays and archives on this many cores, and the load generator and the rest on the others")
+      ->check(CLI::Range(size_t{1}, size_t{CPU_SETSIZE}));
   command->add_flag_callback(
       "--no-gro", [options] { options->uses_gro = false; }, "Receive without UDP GRO in the load generator");
   command->add_flag("--ignore-sync", options->ignores_sync,

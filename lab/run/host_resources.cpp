@@ -9,6 +9,7 @@
 #include "lab/emulator/scheduling.h"
 #include "lab/load/descriptor_table.h"
 #include "lab/run/proc_file.h"
+#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -86,6 +87,25 @@ double estimate_disk_bytes(const Plan& plan) {
 }
 
 }  // namespace
+
+Result<CoreAssignment> assign_cores(std::optional<size_t> node_core_count) {
+  cpu_set_t cores{};
+  FEEDRELAY_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  const size_t total_count = count_available_cores();
+  if (!node_core_count) return CoreAssignment{total_count, total_count, cores};
+  if (*node_core_count >= total_count)
+    return make_error("--node-cores {} leaves none of the {} cores for the load generator", *node_core_count,
+                      total_count);
+  CoreAssignment assignment{total_count};
+  for (size_t core = 0; assignment.node_count < *node_core_count; ++core) {
+    if (!CPU_ISSET(core, &cores)) continue;
+    CPU_CLR(core, &cores);
+    CPU_SET(core, &assignment.node_cores);
+    ++assignment.node_count;
+  }
+  FEEDRELAY_CHECK(sched_setaffinity(0, sizeof cores, &cores) == 0);
+  return assignment;
+}
 
 Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_count) {
   const Topology& topology = plan.scenario.topology;

@@ -1,6 +1,8 @@
 // Fits a scenario to this machine.
 #pragma once
 
+#include <sched.h>
+
 #include <filesystem>
 
 #include "base/error.h"
@@ -19,6 +21,15 @@ struct Sizing {
   size_t subscriber_process_count = 0;
   size_t concurrent_replay_count = 1;
 };
+
+struct CoreAssignment {
+  size_t total_count = 0;
+  size_t node_count = 0;
+  cpu_set_t node_cores{};  // For relays and archives.
+};
+
+// With `node_core_count`, it moves the calling thread, and so its future threads and children, off the nodes' cores.
+Result<CoreAssignment> assign_cores(std::optional<size_t> node_core_count);
 
 Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_count);
 

@@ -9,28 +9,26 @@
 #include "lab/run/host_resources.h"
 #include "lab/run/power_loss.h"
 #include "lab/run/synthetic_publisher.h"
-#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
 
 // Nothing must wait behind hundreds of edges that one gateway has woken together. But the kernel balances
 // idle-priority threads badly, so they are used only if the lab could not raise its own priority.
-Priority choose_edge_priority(const Topology& topology) {
+Priority choose_edge_priority(const Topology& topology, size_t core_count) {
   const size_t edge_count = topology.regions * topology.edges_per_region;
-  if (edge_count <= count_available_cores()) return Priority::kBusyEdge;
-  return edge_count > 4 * count_available_cores() && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle
-                                                                                       : Priority::kSmallEdge;
+  if (edge_count <= core_count) return Priority::kBusyEdge;
+  return edge_count > 4 * core_count && getpriority(PRIO_PROCESS, 0) >= 0 ? Priority::kIdle : Priority::kSmallEdge;
 }
 
-Priority choose_priority(const Plan& plan, Host host) {
+Priority choose_priority(const Plan& plan, Host host, size_t core_count) {
   if (plan.scenario.delay <= kMinRankedDelay) return Priority::kNormal;
   if (host.kind == Host::Kind::kPublisher) return Priority::kVenue;
   switch (plan.nodes[host.index].role) {
     case Role::kIngest:
       return Priority::kVenue;
     case Role::kEdge:
-      return choose_edge_priority(plan.scenario.topology);
+      return choose_edge_priority(plan.scenario.topology, core_count);
     case Role::kArchive:
       return Priority::kArchive;
     default:
@@ -178,7 +176,8 @@ Result<> ManagedProcess::prepare_disk() try {
 
 Result<ProcessOptions> ManagedProcess::make_options() {
   ProcessOptions options{.arguments = list_arguments(), .log_path = context_.workspace.get_log_path(name_)};
-  options.priority = choose_priority(context_.plan, host_);
+  options.priority = choose_priority(context_.plan, host_, context_.cores.node_count);
+  if (host_.kind == Host::Kind::kNode) options.cores = context_.cores.node_cores;
   if (host_.kind != Host::Kind::kNode) options.standard_output = output_descriptor_;
   Result<> result = context_.preload.add_clock_variables(host_, options.environment);
   if (result && logs_changes_) {

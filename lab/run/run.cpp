@@ -11,7 +11,6 @@
 #include "lab/run/stall_monitor.h"
 #include "runtime/host_load.h"
 #include "runtime/signal_watcher.h"
-#include "runtime/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -37,10 +36,11 @@ void print_progress(fmt::format_string<Arguments...> format, Arguments&&... argu
 
 class Run final : private EventHost {
  public:
-  Run(const Plan& plan, const RunOptions& options, const Workspace& workspace, const AddressBlock& addresses)
+  Run(const Plan& plan, const RunOptions& options, const Workspace& workspace, const AddressBlock& addresses,
+      const CoreAssignment& cores)
       : plan_(plan),
-        sizing_(choose_sizing(plan, options, count_available_cores())),
-        context_(plan, options, workspace, addresses),
+        sizing_(choose_sizing(plan, options, cores.total_count)),
+        context_(plan, options, workspace, addresses, cores),
         signal_watcher_(context_.loop, {SIGINT, SIGTERM, SIGHUP}, [this](Instant, int) { is_interrupted_ = true; }),
         links_(plan, context_.clock),
         emulator_(links_, sizing_.emulator_thread_count,
@@ -152,7 +152,7 @@ class Run final : private EventHost {
   Instant take_sample(Instant now) {
     const Duration time = context_.clock.to_scenario_time(now);
     context_.record_result("crash", cluster_.check_running());
-    const CpuTicks ticks = read_cpu_ticks();
+    const CpuTicks ticks = read_core_ticks(context_.cores.node_cores);
     saturation_monitor_.sample_edges(
         time, compute_busy_fraction(std::exchange(host_ticks_, ticks), ticks), [&](size_t index) {
           const ManagedProcess& process = cluster_.get_process({Host::Kind::kNode, index});
@@ -211,7 +211,8 @@ class Run final : private EventHost {
       if (usage.peak_rss_bytes > 0) measurements.peak_rss_mb[role] = usage.peak_rss_bytes / 1e6;
     }
     Report report = make_report(plan_, context_.record, links_.meter, std::move(measurements));
-    report["lab"] = {{"cores", count_available_cores()},
+    report["lab"] = {{"cores", context_.cores.total_count},
+                     {"node_cores", context_.cores.node_count},
                      {"edge_workers", sizing_.edge_worker_count},
                      {"gateway_workers", sizing_.gateway_worker_count},
                      {"subscriber_processes", sizing_.subscriber_process_count},
@@ -283,7 +284,7 @@ class Run final : private EventHost {
   ArchiveVerifier archive_verifier_;
   Cluster cluster_;
   SaturationMonitor saturation_monitor_;
-  CpuTicks host_ticks_ = read_cpu_ticks();
+  CpuTicks host_ticks_ = read_core_ticks(context_.cores.node_cores);
   std::optional<Audience> audience_;
   std::optional<EventDriver> driver_;
   std::optional<Timer> event_timer_;  // It runs on after the scenario's end, to undo events.
@@ -299,6 +300,8 @@ class Run final : private EventHost {
 CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
   if (const auto feature = find_simulation_only_feature(plan.scenario))
     return make_usage_error({fmt::format("{} works only in simulate", *feature)});
+  const Result<CoreAssignment> cores = assign_cores(options.node_core_count);
+  if (!cores) return make_usage_error(cores.error());
   // The progress output may be a pipe whose reader has left.
   std::signal(SIGPIPE, SIG_IGN);
   keep_heap_memory();
@@ -308,7 +311,7 @@ CommandResult<Report> run_plan(const Plan& plan, const RunOptions& options) {
   const auto workspace = Workspace::create(options.work_directory);
   if (!workspace) return make_usage_error(workspace.error());
   return check_free_space(plan, (*workspace)->get_root()).and_then([&] {
-    return Run(plan, options, **workspace, *addresses).execute();
+    return Run(plan, options, **workspace, *addresses, *cores).execute();
   });
 }
 

@@ -14,6 +14,8 @@ struct RunOptions {
   std::optional<size_t> edge_worker_count;
   std::optional<size_t> load_thread_count;
   std::optional<size_t> subscriber_process_count;
+  // Unset: the nodes share all cores with the rest of the lab.
+  std::optional<size_t> node_core_count;
 };
 
 }  // namespace feedrelay::lab

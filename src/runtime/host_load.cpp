@@ -39,11 +39,15 @@ CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores) {
   return ticks;
 }
 
+CpuTicks read_core_ticks(const cpu_set_t& cores) {
+  std::ifstream file("/proc/stat");
+  return parse_cpu_ticks(file, cores);
+}
+
 CpuTicks read_cpu_ticks() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
-  std::ifstream file("/proc/stat");
-  return parse_cpu_ticks(file, cores);
+  return read_core_ticks(cores);
 }
 
 double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end) {

@@ -19,6 +19,7 @@ struct CpuTicks {
 
 // Sums the lines of `cores` in the text of /proc/stat.
 CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores);
+CpuTicks read_core_ticks(const cpu_set_t& cores);
 // Of the cores that the calling thread may run on.
 CpuTicks read_cpu_ticks();
 double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);

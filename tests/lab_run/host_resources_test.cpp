@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "lab/run/address_block.h"
 #include "tests/support/test_plan.h"
@@ -48,6 +49,21 @@ TEST(AddressBlockTest, ConcurrentBlocksHaveDifferentAddresses) {
   while (blocks.size() < 60)
     addresses.insert(blocks.emplace_back(AddressBlock::claim().value()).get_node_address(0, 0).ip);
   EXPECT_EQ(addresses.size(), blocks.size());
+}
+
+TEST(HostResourcesTest, GivesTheNodesCoresThatTheLabNoLongerUses) {
+  std::jthread([] {
+    const CoreAssignment shared = assign_cores(std::nullopt).value();
+    EXPECT_EQ(shared.node_count, shared.total_count);
+    EXPECT_FALSE(assign_cores(shared.total_count));
+    if (shared.total_count < 2) GTEST_SKIP() << "the test needs two cores";
+    CoreAssignment separate = assign_cores(1).value();
+    cpu_set_t lab_cores{};
+    ASSERT_EQ(sched_getaffinity(0, sizeof lab_cores, &lab_cores), 0);
+    EXPECT_EQ(CPU_COUNT(&separate.node_cores), 1);
+    CPU_XOR(&separate.node_cores, &separate.node_cores, &lab_cores);
+    EXPECT_TRUE(CPU_EQUAL(&separate.node_cores, &shared.node_cores));
+  }).join();
 }
 
 }  // namespace
