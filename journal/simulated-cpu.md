@@ -64,3 +64,26 @@ therefore stopped by time too. A busy loop limited to 0.1 cores used 0.1001.
 
 Links within a region bypass the emulator, so `relay_amplification` lacks their bytes. Sending them through it would add the
 traffic to all edges to the emulator's load in every run, so only a scenario that sets `max_relay_amplification` does.
+
+## Clients, shared cores and steal
+
+Runs on separate machines had clients that stayed behind, and 1,000 relays on one host collapsed after a stall. The model had
+no client CPU time and a core for every worker, so it showed neither.
+
+- **A run queue of whole calls** was not built: a worker with long calls would get a larger share than one with short calls.
+- **Processor sharing (chosen).** Each runnable thread advances at the same rate, which costs one ordered map per host. The first
+  version counted in whole nanoseconds. Short steps then rounded to no progress, and an overloaded host never ran again.
+- **Clients** use an ingest's costs, and 1.5 µs per payload. At 2 and 27 Mbit/s, that gave 0.58 and 0.96 of a real subscriber's
+  CPU time, and 0.78 and 0.85 of a publisher's. They pay only in scenarios that mention their CPU, so other seeds keep their runs.
+
+The protocol without backpressure, with seeds 1 to 3:
+
+| `scenarios/shortage/` | Missed | Owed | Pattern |
+|---|---|---|---|
+| `relays-on-shared-cores` | 26,822 to 96,193 | 0.6 to 0.7 million | Until the end of the run, with nothing suspended |
+| `shared-host-stalls-at-peak` | 2,143 to 5,143 | 0.6 to 0.7 million | For 4.5 s. With seed 1 and one core, the stall alone or the crash alone costs nothing |
+| `venue-host-stays-behind` | 3,597 to 4,705 | 206,136 | For up to 1.3 s after the excused time. None without archives: the saving backlog competes with the live one |
+| `site-short-of-cpu` | 21,349 to 31,963 | 342,160 | For as long as the shortage lasts, with nothing suspended |
+
+We expected a subscriber to stay behind after losing its CPU time. In the model it recovers within one delay, even at 90% steal. The real
+machines were limited in their receive path, which `site-stays-behind` models as a link with a long queue.
