@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
@@ -15,6 +16,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
 
 #include "lab/preload/clock_skew.h"
@@ -76,6 +78,19 @@ timespec to_true_deadline(clockid_t clock, const timespec& deadline) {
   return to_timespec(std::max<int64_t>(1, to_nanoseconds(deadline) - get_error_ns(clock, read_true_monotonic_ns())));
 }
 
+// The kernel stamps received datagrams with the wall clock.
+void falsify_timestamps(msghdr& header) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPNS ||
+        control->cmsg_len < CMSG_LEN(sizeof(timespec)))
+      continue;
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(control), sizeof time);
+    time = to_timespec(to_nanoseconds(time) + get_error_ns(CLOCK_REALTIME, read_true_monotonic_ns()));
+    std::memcpy(CMSG_DATA(control), &time, sizeof time);
+  }
+}
+
 bool is_tracked_descriptor(int descriptor) {
   return descriptor >= 0 && static_cast<size_t>(descriptor) < is_wall_timer.size();
 }
@@ -108,6 +123,18 @@ time_t time(time_t* output) {
 
 int timespec_get(timespec* time, int base) {
   return base == TIME_UTC && clock_gettime(CLOCK_REALTIME, time) == 0 ? base : 0;
+}
+
+ssize_t recvmsg(int descriptor, msghdr* header, int flags) {
+  const ssize_t size = CALL_NEXT(recvmsg, descriptor, header, flags);
+  if (size >= 0 && skew != nullptr) falsify_timestamps(*header);
+  return size;
+}
+
+int recvmmsg(int descriptor, mmsghdr* headers, unsigned count, int flags, timespec* timeout) {
+  const int received_count = CALL_NEXT(recvmmsg, descriptor, headers, count, flags, timeout);
+  for (int index = 0; index < received_count && skew != nullptr; ++index) falsify_timestamps(headers[index].msg_hdr);
+  return received_count;
 }
 
 int clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* remainder) {

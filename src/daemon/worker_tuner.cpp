@@ -13,8 +13,10 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
   const Duration elapsed = sample.time - std::exchange(sample_time_, sample.time);
   const uint64_t previous_count = std::exchange(received_count_, sample.udp.received_datagrams);
   worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);
-  if (worker_.role == Role::kEdge && worker_.worker_index == 0)
-    relay_.set_host_utilization(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks));
+  if (worker_.role == Role::kEdge && worker_.worker_index == 0) {
+    relay_.set_host_utilization(std::max(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks),
+                                         quota_ ? quota_->measure_usage(sample.time) : 0));
+  }
   worker_.waits_for_cores = host_load_.has_contention();
   update_batching_interval();
 }

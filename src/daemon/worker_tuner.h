@@ -4,6 +4,7 @@
 #include "daemon/batching_policy.h"
 #include "monitoring/node_monitor.h"
 #include "node/relay.h"
+#include "runtime/cpu_quota.h"
 #include "runtime/host_load.h"
 
 namespace feedrelay {
@@ -31,6 +32,7 @@ class WorkerTuner {
   Instant sample_time_ = kLongAgo;
   uint64_t received_count_ = 0;  // At sample_time_.
   HostLoadMeter host_load_;
+  std::optional<CpuQuota> quota_ = CpuQuota::find();
 };
 
 }  // namespace feedrelay

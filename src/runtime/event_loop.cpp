@@ -129,9 +129,15 @@ void EventLoop::run_pollers() {
 }
 
 Watcher::Watcher(EventLoop& loop, int descriptor, EventLoop::Callback on_ready, uint32_t events)
-    : loop_(loop), descriptor_(descriptor), on_ready_(std::move(on_ready)) {
+    : loop_(loop), descriptor_(descriptor), events_(events), on_ready_(std::move(on_ready)) {
   epoll_event event{.events = events, .data = {.ptr = this}};
   FEEDRELAY_CHECK(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor_, &event) == 0);
+}
+
+void Watcher::set_events(uint32_t events) {
+  if (std::exchange(events_, events) == events) return;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  FEEDRELAY_CHECK(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, descriptor_, &event) == 0);
 }
 
 Watcher::~Watcher() {

@@ -96,10 +96,13 @@ class Watcher {
   Watcher(const Watcher&) = delete;
   ~Watcher();
 
+  void set_events(uint32_t events);
+
  private:
   friend class EventLoop;
   EventLoop& loop_;
   int descriptor_;
+  uint32_t events_;
   EventLoop::Callback on_ready_;
 };
 

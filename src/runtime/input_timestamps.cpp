@@ -1,26 +1,33 @@
 #include "runtime/input_timestamps.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-
 #include <algorithm>
+#include <array>
+
+#include "base/bytes.h"
+#include "runtime/clock.h"
 
 namespace feedrelay {
 
-// The first SIOCGSTAMPNS turns the timestamps on, and fails with ENOENT.
 void enable_input_timestamps(int descriptor) {
-  timespec stamp{};
-  ioctl(descriptor, SIOCGSTAMPNS, &stamp);
+  const int is_on = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &is_on, sizeof is_on);
 }
 
-// socket(7): SIOCGSTAMPNS returns the arrival time of the last datagram that was passed to the user.
+std::optional<WallTime> parse_input_timestamp(const cmsghdr& control) {
+  if (control.cmsg_level != SOL_SOCKET || control.cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  const auto stamp = load_integer<timespec>(CMSG_DATA(&control));
+  return WallTime{std::chrono::seconds(stamp.tv_sec) + Duration{stamp.tv_nsec}};
+}
+
 std::optional<Duration> peek_input_wait(int descriptor) {
-  timespec stamp{};
-  if (recv(descriptor, nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0 || ioctl(descriptor, SIOCGSTAMPNS, &stamp) != 0)
-    return std::nullopt;
-  const Duration arrival_time = std::chrono::seconds(stamp.tv_sec) + Duration{stamp.tv_nsec};
-  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - arrival_time, 0s);
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(descriptor, &header, MSG_PEEK | MSG_DONTWAIT) < 0) return std::nullopt;
+  for (cmsghdr* message = CMSG_FIRSTHDR(&header); message != nullptr; message = CMSG_NXTHDR(&header, message)) {
+    if (const auto arrival_time = parse_input_timestamp(*message))
+      return std::max<Duration>(read_wall_clock() - *arrival_time, 0s);
+  }
+  return std::nullopt;
 }
 
 }  // namespace feedrelay

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/kernel_support.h"
 
 namespace feedrelay {
 namespace {
@@ -92,7 +93,9 @@ bool can_splice_packets() {
   static const bool result = [] {
     utsname system{};
     const iovec vector{&system, 1};
-    return uname(&system) == 0 && strverscmp(system.release, "6.5") >= 0 && Pipe().add_pages({&vector, 1}, 1);
+    if (uname(&system) == 0 && strverscmp(system.release, "6.5") >= 0 && Pipe().add_pages({&vector, 1}, 1)) return true;
+    log_missing_feature("splicing into UDP sockets", "6.5", "every packet is copied for each peer");
+    return false;
   }();
   return result;
 }

@@ -11,12 +11,17 @@ namespace feedrelay {
 namespace {
 
 constexpr rlim_t kMaxBusyMicroseconds = 500'000;
+// A thread that never blocks has real-time priority for a fifth of the time.
+constexpr Duration kRenewalDelay = 2s;
+
+thread_local volatile std::sig_atomic_t was_demoted = 0;
 
 // The kernel delivers SIGXCPU to the thread that has exceeded the soft RLIMIT_RTTIME.
 void restore_normal_priority(int /*signal_number*/) {
   const int saved_errno = errno;
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_OTHER, &parameters);
+  was_demoted = 1;
   errno = saved_errno;
 }
 
@@ -32,6 +37,17 @@ bool request_real_time_priority() {
   const sched_param parameters{.sched_priority = 1};
   return std::signal(SIGXCPU, restore_normal_priority) != SIG_ERR && setrlimit(RLIMIT_RTTIME, &limit) == 0 &&
          sched_setscheduler(0, SCHED_RR, &parameters) == 0;
+}
+
+void renew_real_time_priority(Instant now) {
+  thread_local Instant renewal_time = kNever;
+  if (was_demoted != 0) {
+    was_demoted = 0;
+    renewal_time = now + kRenewalDelay;
+  }
+  if (now < renewal_time) return;
+  renewal_time = kNever;
+  request_real_time_priority();
 }
 
 }  // namespace feedrelay

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/input_timestamps.h"
+#include "runtime/real_time_priority.h"
+#include "runtime/socket_errors.h"
 
 namespace feedrelay {
 namespace {
@@ -13,6 +15,10 @@ constexpr size_t kDatagramsPerIteration = 2048;
 
 // A call that is later than this may follow a stall, during which datagrams have arrived.
 constexpr Duration kMaxCallLateness = 20ms;
+
+// While a queueing discipline is full, and while a send buffer is.
+constexpr Duration kSendRetryInterval = 1ms;
+constexpr Duration kExpiryInterval = SendQueue::kMaxHoldTime / 10;
 
 // Higher is better.
 int rank_socket(const UdpSocket& socket, const Route& route) {
@@ -25,6 +31,11 @@ int rank_socket(const UdpSocket& socket, const Route& route) {
 }
 
 }  // namespace
+
+UdpNetwork::UdpNetwork(std::vector<UdpSocket> sockets)
+    : sockets_(std::move(sockets)), receive_states_(sockets_.size()) {
+  for (const UdpSocket& socket : sockets_) send_queues_.emplace_back(socket, counters_.sent);
+}
 
 Result<std::unique_ptr<UdpNetwork>> UdpNetwork::open(const std::vector<SocketAddress>& addresses) {
   if (addresses.empty()) return make_error("no UDP address to bind");
@@ -48,13 +59,22 @@ Result<std::unique_ptr<UdpNetwork>> UdpNetwork::open_client() {
 }
 
 void UdpNetwork::send(const Route& route, std::span<const Datagram> datagrams) {
-  send_datagrams(select_socket(route), route, datagrams, counters_.sent);
+  send_queues_[select_socket_index(route)].send(route, datagrams);
 }
 
-const UdpSocket& UdpNetwork::select_socket(const Route& route) const {
-  return *std::max_element(sockets_.begin(), sockets_.end(), [&](const UdpSocket& left, const UdpSocket& right) {
-    return rank_socket(left, route) < rank_socket(right, route);
-  });
+bool UdpNetwork::is_send_blocked(const Route& route) const {
+  return !std::ranges::all_of(send_queues_, &SendQueue::is_empty) &&
+         send_queues_[select_socket_index(route)].is_blocked(route);
+}
+
+Instant UdpNetwork::get_drop_time() const {
+  return std::ranges::max_element(receive_states_, {}, &ReceiveState::drop_time)->drop_time;
+}
+
+size_t UdpNetwork::select_socket_index(const Route& route) const {
+  const auto socket =
+      std::ranges::max_element(sockets_, {}, [&](const UdpSocket& candidate) { return rank_socket(candidate, route); });
+  return static_cast<size_t>(socket - sockets_.begin());
 }
 
 UdpCounters UdpNetwork::read_counters() const {
@@ -65,24 +85,46 @@ UdpCounters UdpNetwork::read_counters() const {
 
 HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
     : network_(network),
+      node_(node),
       on_receive_([&node](Instant now, const Route& route, std::span<const Datagram> datagrams) {
         node.receive(now, route, datagrams);
       }),
-      poller_(loop, [this, &node, &network](Instant now) {
-        update_input_time(now);
-        const Instant deadline = node.poll(now);
-        expected_time_ = std::max(now, deadline);
-        network.has_unread_input_ = false;
-        return deadline;
-      }) {
-  for (const UdpSocket& socket : network.sockets_) {
-    enable_input_timestamps(socket.get_descriptor());
-    watchers_.emplace_back(loop, socket.get_descriptor(), [this, &network, &socket](Instant now) {
-      update_input_time(now);
-      network.counters_.received_datagrams +=
-          socket.receive(on_receive_, kDatagramsPerIteration, &network.has_unread_input_);
-    });
+      poller_(loop, [this](Instant now) { return poll_node(now); }) {
+  for (size_t index = 0; index < network.sockets_.size(); ++index) {
+    network.sockets_[index].enable_arrival_reports();
+    watchers_.emplace_back(loop, network.sockets_[index].get_descriptor(),
+                           [this, index](Instant now) { read_socket(now, index); });
   }
+}
+
+void HostedNode::read_socket(Instant now, size_t index) {
+  const UdpSocket& socket = network_.sockets_[index];
+  ReceiveState& state = network_.receive_states_[index];
+  update_input_time(now);
+  network_.receive_state_ = &state;
+  size_t count = socket.receive(on_receive_, kDatagramsPerIteration, &state);
+  // A pending ICMP error makes the socket ready, and the read fail.
+  if (count == 0 && drain_error_queue(socket.get_descriptor()))
+    count = socket.receive(on_receive_, kDatagramsPerIteration, &state);
+  network_.receive_state_ = nullptr;
+  network_.counters_.received_datagrams += count;
+  network_.has_unread_input_ |= std::exchange(state.has_stopped_early, false);
+}
+
+Instant HostedNode::poll_node(Instant now) {
+  renew_real_time_priority(now);
+  for (SendQueue& queue : network_.send_queues_) queue.flush(now);
+  update_input_time(now);
+  Instant deadline = node_.poll(now);
+  for (size_t index = 0; index < watchers_.size(); ++index) {
+    const SendQueue& queue = network_.send_queues_[index];
+    watchers_[index].set_events(queue.is_send_buffer_full() ? EPOLLIN | EPOLLOUT : EPOLLIN);
+    if (!queue.is_empty())
+      deadline = std::min(deadline, now + (queue.is_send_buffer_full() ? kExpiryInterval : kSendRetryInterval));
+  }
+  expected_time_ = std::max(now, deadline);
+  network_.has_unread_input_ = false;
+  return deadline;
 }
 
 // Costs a system call per socket, but only while the host is behind.

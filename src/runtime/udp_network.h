@@ -1,13 +1,13 @@
 // The Network of one worker or client, over real UDP sockets.
 #pragma once
 
-#include <list>
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "runtime/event_loop.h"
 #include "runtime/packet_splicer.h"
-#include "runtime/udp_sender.h"
+#include "runtime/send_queue.h"
 #include "runtime/udp_socket.h"
 #include "wire/datagram.h"
 
@@ -21,7 +21,8 @@ struct UdpCounters {
 
 class UdpNetwork final : public Network {
  public:
-  explicit UdpNetwork(std::vector<UdpSocket> sockets) : sockets_(std::move(sockets)) {}
+  explicit UdpNetwork(std::vector<UdpSocket> sockets);
+  UdpNetwork(const UdpNetwork&) = delete;
 
   // Binds each of `addresses`.
   static Result<std::unique_ptr<UdpNetwork>> open(const std::vector<SocketAddress>& addresses);
@@ -30,36 +31,47 @@ class UdpNetwork final : public Network {
 
   // Uses the socket bound to route.local; failing that one with its port, or the first that can reach route.remote.
   void send(const Route& route, std::span<const Datagram> datagrams) override;
+  bool is_send_blocked(const Route& route) const override;
   bool has_zero_copy() const override { return can_splice_packets(); }
   bool has_unread_input() const override { return has_unread_input_; }
   Instant get_input_time() const override { return input_time_; }
+  Duration get_receive_wait() const override { return receive_state_ != nullptr ? receive_state_->wait : 0s; }
+  Instant get_drop_time() const override;
 
   const std::vector<UdpSocket>& get_sockets() const { return sockets_; }
   UdpCounters read_counters() const;
 
  private:
   friend class HostedNode;
-  const UdpSocket& select_socket(const Route& route) const;
+  size_t select_socket_index(const Route& route) const;
 
   std::vector<UdpSocket> sockets_;
   UdpCounters counters_;
-  bool has_unread_input_ = false;  // Since the last poll.
+  // Both have one entry per socket.
+  std::deque<SendQueue> send_queues_;
+  std::vector<ReceiveState> receive_states_;
+  const ReceiveState* receive_state_ = nullptr;  // Of the socket that is being read.
+  bool has_unread_input_ = false;                // Since the last poll.
   Instant input_time_ = kNever;
 };
 
 // Runs `node` on `loop`: passes it what `network` receives, and polls it at its deadlines and at the end of every
-// iteration. So any watcher, timer or task of the loop may call the node without further notice.
+// iteration. So any watcher, timer or task of the loop may call the node without further notice. It also
+// retries the sends that the kernel had no room for.
 class HostedNode {
  public:
   HostedNode(EventLoop& loop, UdpNetwork& network, Node& node);
 
  private:
+  void read_socket(Instant now, size_t index);
+  Instant poll_node(Instant now);
   void update_input_time(Instant now);
 
   UdpNetwork& network_;
+  Node& node_;
   Instant expected_time_ = kLongAgo;  // A host that keeps up calls the node again by then.
   UdpSocket::ReceiveCallback on_receive_;
-  std::list<Watcher> watchers_;
+  std::deque<Watcher> watchers_;
   Poller poller_;
 };
 

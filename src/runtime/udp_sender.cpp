@@ -10,12 +10,26 @@
 #include "runtime/clock.h"
 #include "runtime/native_address.h"
 #include "runtime/packet_splicer.h"
+#include "runtime/socket_errors.h"
 #include "runtime/staging_buffer.h"
 
 namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxUdpPayloadBytes = 65507;
+// Of one message, while ICMP errors about other peers keep arriving.
+constexpr int kMaxSendAttempts = 8;
+
+// Which error ends a call. The datagrams of other errors are dropped.
+enum class StopCondition : uint8_t { kNever, kAnyError, kQueueFull };
+
+struct SendCall {
+  const UdpSocket& socket;
+  const Route& route;
+  UdpSendCounters& counters;
+  StopCondition stop_condition = StopCondition::kNever;
+  int error = 0;  // That has ended it.
+};
 
 // EIO: the route has no checksum offload, or uses IPsec. EINVAL and EMSGSIZE: a segment exceeds the path MTU.
 bool may_be_gso_refusal(int error) { return error == EIO || error == EINVAL || error == EMSGSIZE; }
@@ -72,13 +86,7 @@ bool is_contiguous(const Datagram& datagram) {
 // The messages of one sendmmsg call. Its arrays are deliberately left uninitialized.
 class SendBatch {
  public:
-  // With `first_error`, the first failure is stored there and ends the sending.
-  SendBatch(const UdpSocket& socket, const Route& route, UdpSendCounters& counters, int* first_error = nullptr)
-      : socket_(socket),
-        route_(route),
-        counters_(counters),
-        first_error_(first_error),
-        destination_(NativeAddress::from_address(route.remote)) {}
+  explicit SendBatch(SendCall& call) : call_(call), destination_(NativeAddress::from_address(call.route.remote)) {}
 
   // addresses[i] holds the staged bytes of datagrams[i].
   void send(std::span<const Datagram> datagrams, uint8_t* const* addresses, bool uses_gso) {
@@ -87,10 +95,16 @@ class SendBatch {
       add_message(datagrams.subspan(index, count), addresses + index);
       index += count;
     }
-    for (size_t index = 0; index < message_count_ && (first_error_ == nullptr || *first_error_ == 0);) {
+    int attempt_count = 0;
+    for (size_t index = 0; index < message_count_ && call_.error == 0;) {
       const int sent_count =
-          sendmmsg(socket_.get_descriptor(), &headers_[index], static_cast<unsigned>(message_count_ - index), 0);
-      if (sent_count < 0) handle_error(messages_[index++], errno);
+          sendmmsg(call_.socket.get_descriptor(), &headers_[index], static_cast<unsigned>(message_count_ - index), 0);
+      if (sent_count < 0) {
+        const int error = errno;
+        if (may_concern_other_peer(error, ++attempt_count)) continue;
+        handle_error(messages_[index++], error);
+      }
+      attempt_count = 0;
       for (int remaining = sent_count; remaining > 0; --remaining, ++index)
         count_message(messages_[index].datagram_count, headers_[index].msg_len);
     }
@@ -98,9 +112,9 @@ class SendBatch {
 
   // Returns false if the GSO batch `segments` has to be copied after all.
   bool splice_message(std::span<const Datagram> segments) {
-    if (!splice_segments(socket_.get_descriptor(), add_header(segments, nullptr), segments)) return false;
+    if (!splice_segments(call_.socket.get_descriptor(), add_header(segments, nullptr), segments)) return false;
     count_message(segments.size(), (segments.size() - 1) * segments.front().get_size() + segments.back().get_size());
-    ++counters_.zero_copy_messages;
+    ++call_.counters.zero_copy_messages;
     return true;
   }
 
@@ -113,9 +127,9 @@ class SendBatch {
   };
 
   void count_message(size_t datagram_count, size_t byte_count) {
-    counters_.datagrams += datagram_count;
-    counters_.bytes += byte_count;
-    ++counters_.messages;
+    call_.counters.datagrams += datagram_count;
+    call_.counters.bytes += byte_count;
+    ++call_.counters.messages;
   }
 
   msghdr& add_header(std::span<const Datagram> segments, uint8_t* const* addresses) {
@@ -125,7 +139,7 @@ class SendBatch {
     if (segments.size() > 1) {
       append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(segments[0].get_size()));
     }
-    if (socket_.is_wildcard() && !is_wildcard(route_.local)) append_source_address(header, route_.local);
+    if (call_.socket.is_wildcard() && !is_wildcard(call_.route.local)) append_source_address(header, call_.route.local);
     return header;
   }
 
@@ -140,26 +154,44 @@ class SendBatch {
     vector_count_ += header.msg_iovlen;
   }
 
-  // A refusal depends on the route, so it is not remembered: one peer must not turn GSO off for the others.
-  void handle_error(const Message& message, int error) {
-    if (message.datagram_count == 1 || !may_be_gso_refusal(error)) {
-      counters_.failed_datagrams += message.datagram_count;
-      if (first_error_ == nullptr) return warn_of_send_error(route_, error);
-      *first_error_ = error;
-      return;
-    }
-    const uint64_t previous_count = counters_.datagrams;
-    SendBatch(socket_, route_, counters_, first_error_)
-        .send({message.datagrams, message.datagram_count}, message.addresses, false);
-    if (counters_.datagrams == previous_count) return;
-    ++counters_.refused_gso_batches;
-    warn_of_gso_refusal(route_, error);
+  // The kernel queues an ICMP error before it makes a call fail, so the queue may have been drained in between.
+  bool may_concern_other_peer(int error, int attempt_count) const {
+    if (call_.stop_condition != StopCondition::kQueueFull || error == EAGAIN || error == ENOBUFS) return false;
+    const bool has_icmp_error = drain_error_queue(call_.socket.get_descriptor());
+    return (has_icmp_error || attempt_count == 1) && attempt_count < kMaxSendAttempts;
   }
 
-  const UdpSocket& socket_;
-  const Route& route_;
-  UdpSendCounters& counters_;
-  int* first_error_;
+  // Without earlier datagrams to wait for, ENOBUFS is a drop by a device or a filter, and a retry would fail too.
+  bool is_queue_full(int error) const {
+    return error == EAGAIN || (error == ENOBUFS && has_unsent_datagrams(call_.socket.get_descriptor()));
+  }
+
+  // A refusal depends on the route, so it is not remembered: one peer must not turn GSO off for the others.
+  void handle_error(const Message& message, int error) {
+    const bool has_send_errors = call_.stop_condition == StopCondition::kQueueFull;
+    const bool is_full = has_send_errors && is_queue_full(error);
+    // A queue may be shorter than one batch.
+    const bool may_be_too_large = has_send_errors && !is_full && error == ENOBUFS;
+    if (message.datagram_count > 1 && (may_be_gso_refusal(error) || may_be_too_large)) {
+      const uint64_t previous_count = call_.counters.datagrams;
+      const uint64_t previous_oversized_count = call_.counters.oversized_datagrams;
+      SendBatch(call_).send({message.datagrams, message.datagram_count}, message.addresses, false);
+      if (may_be_too_large || call_.counters.datagrams == previous_count ||
+          call_.counters.oversized_datagrams != previous_oversized_count)
+        return;
+      ++call_.counters.refused_gso_batches;
+      warn_of_gso_refusal(call_.route, error);
+    } else if (is_full || call_.stop_condition == StopCondition::kAnyError) {
+      call_.error = error;
+    } else if (has_send_errors && error == EMSGSIZE && message.datagrams->get_size() <= kMaxUdpPayloadBytes) {
+      ++call_.counters.oversized_datagrams;
+    } else {
+      call_.counters.failed_datagrams += message.datagram_count;
+      warn_of_send_error(call_.route, error);
+    }
+  }
+
+  SendCall& call_;
   NativeAddress destination_;
   size_t message_count_ = 0;
   size_t vector_count_ = 0;
@@ -168,40 +200,55 @@ class SendBatch {
   std::array<iovec, StagingBuffer::kMaxDatagramCount> vectors_;
 };
 
-void copy_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
-                    UdpSendCounters& counters, bool uses_gso = true, int* first_error = nullptr) {
+void copy_datagrams(SendCall& call, std::span<const Datagram> datagrams, bool uses_gso = true) {
   thread_local StagingBuffer staging;
-  while (!datagrams.empty() && (first_error == nullptr || *first_error == 0)) {
+  while (!datagrams.empty() && call.error == 0) {
     const std::span<const Datagram> prefix = datagrams.first(StagingBuffer::count_stageable(datagrams));
     FEEDRELAY_CHECK(!prefix.empty());
     std::array<uint8_t*, StagingBuffer::kMaxDatagramCount> addresses;
     const bool needs_staging = !std::all_of(prefix.begin(), prefix.end(), is_contiguous);
     for (size_t index = 0; !needs_staging && index < prefix.size(); ++index)
       addresses[index] = const_cast<uint8_t*>(prefix[index].body.data());
-    SendBatch(socket, route, counters, first_error)
-        .send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), uses_gso);
+    SendBatch(call).send(prefix, needs_staging ? staging.stage(prefix).data() : addresses.data(), uses_gso);
     datagrams = datagrams.subspan(prefix.size());
   }
+}
+
+void splice_or_copy_datagrams(SendCall& call, std::span<const Datagram> datagrams) {
+  while (call.error == 0 && std::ranges::any_of(datagrams, &Datagram::is_in_packet_memory)) {
+    const std::span<const Datagram> segments = datagrams.first(count_gso_segments(datagrams));
+    if (!SendBatch(call).splice_message(segments)) copy_datagrams(call, segments);
+    datagrams = datagrams.subspan(segments.size());
+  }
+  copy_datagrams(call, datagrams);
+}
+
+uint64_t count_handled_datagrams(const UdpSendCounters& counters) {
+  return counters.datagrams + counters.failed_datagrams + counters.oversized_datagrams;
 }
 
 }  // namespace
 
 void send_datagrams(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
                     UdpSendCounters& counters) {
-  while (std::ranges::any_of(datagrams, &Datagram::is_in_packet_memory)) {
-    const std::span<const Datagram> segments = datagrams.first(count_gso_segments(datagrams));
-    if (!SendBatch(socket, route, counters).splice_message(segments)) copy_datagrams(socket, route, segments, counters);
-    datagrams = datagrams.subspan(segments.size());
-  }
-  copy_datagrams(socket, route, datagrams, counters);
+  SendCall call{socket, route, counters};
+  splice_or_copy_datagrams(call, datagrams);
+}
+
+UdpSendResult send_until_full(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                              UdpSendCounters& counters) {
+  const uint64_t previous_count = count_handled_datagrams(counters);
+  SendCall call{socket, route, counters, StopCondition::kQueueFull};
+  splice_or_copy_datagrams(call, datagrams);
+  return {count_handled_datagrams(counters) - previous_count, call.error};
 }
 
 UdpSendResult send_until_error(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
                                bool uses_gso) {
   UdpSendCounters counters;
-  int error = 0;
-  copy_datagrams(socket, route, datagrams, counters, uses_gso, &error);
-  return {counters.datagrams, error};
+  SendCall call{socket, route, counters, StopCondition::kAnyError};
+  copy_datagrams(call, datagrams, uses_gso);
+  return {counters.datagrams, call.error};
 }
 
 void warn_of_send_error(const Route& route, int error) {

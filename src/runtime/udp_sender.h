@@ -13,6 +13,7 @@ struct UdpSendCounters {
   uint64_t messages = 0;  // A GSO batch is one message.
   uint64_t zero_copy_messages = 0;
   uint64_t failed_datagrams = 0;
+  uint64_t oversized_datagrams = 0;  // Above the MTU of the interface, as MTU probes may be.
   uint64_t refused_gso_batches = 0;  // Their datagrams were then sent one by one.
 };
 
@@ -26,6 +27,10 @@ struct UdpSendResult {
   int error = 0;  // The errno value for the datagram after those.
 };
 
+// As send_datagrams, on a socket with enable_send_errors, but stops when the send buffer (EAGAIN) or the queueing
+// discipline (ENOBUFS) is full. `sent_count` includes the datagrams that were dropped for other errors.
+UdpSendResult send_until_full(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
+                              UdpSendCounters& counters);
 // As send_datagrams, but sends nothing after the first datagram that the kernel refuses, and does not log that error.
 UdpSendResult send_until_error(const UdpSocket& socket, const Route& route, std::span<const Datagram> datagrams,
                                bool uses_gso = true);

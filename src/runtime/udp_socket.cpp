@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "runtime/clock.h"
+#include "runtime/input_timestamps.h"
 #include "runtime/native_address.h"
 
 namespace feedrelay {
@@ -19,6 +20,10 @@ constexpr size_t kReceiveBatchSize = 16;
 constexpr size_t kMaxReceiveBytes = 65536;
 // Sixteen GRO batches would displace each other from the L2 cache before they are processed.
 constexpr size_t kLargeReceiveBatchSize = 3;
+// Datagrams that have arrived further apart are passed on separately, each with its own wait.
+constexpr Duration kMaxRunSpread = 5ms;
+// A smaller change of the wall clock's offset is the error of reading two clocks.
+constexpr Duration kMinClockStep = 1ms;
 
 bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
@@ -93,10 +98,20 @@ class ReceiveBatch {
   }
 
   size_t get_message_count() const { return message_count_; }
+  // At the last call of deliver_messages.
+  Duration get_wall_offset() const { return wall_offset_; }
 
   // Returns the datagram count.
-  size_t deliver_messages(const SocketAddress& local, const UdpSocket::ReceiveCallback& on_receive) {
+  size_t deliver_messages(const SocketAddress& local, const UdpSocket::ReceiveCallback& on_receive,
+                          ReceiveState& state) {
+    // In this order, a preemption between the two only makes the waits too short.
+    const WallTime wall_time = read_wall_clock();
     const Instant now = read_monotonic_clock();
+    wall_offset_ = wall_time.time_since_epoch() - now.time_since_epoch();
+    // The timestamps are on the wall clock, and those from before a step are useless.
+    const bool has_stepped =
+        std::chrono::abs(wall_offset_ - state.empty_wall_offset.value_or(wall_offset_)) > kMinClockStep;
+    Duration run_wait{};
     size_t datagram_count = 0;
     Route run_route;
     const auto deliver_run = [&] {
@@ -106,10 +121,15 @@ class ReceiveBatch {
     };
     for (size_t index = 0; index < message_count_; ++index) {
       Route route{local, slots_[index].source.to_address()};
-      const size_t segment_bytes = read_control_messages(headers_[index].msg_hdr, route.local);
-      if (route != run_route) deliver_run();
+      const MessageInfo info = read_control_messages(headers_[index].msg_hdr, route.local);
+      const Duration wait =
+          info.arrival_time && !has_stepped ? std::max<Duration>(wall_time - *info.arrival_time, 0s) : 0s;
+      if (route != run_route || run_wait - wait > kMaxRunSpread) deliver_run();
+      if (run_.empty()) run_wait = wait;
       run_route = route;
-      append_segments({&(*payloads_)[index * kMaxReceiveBytes], headers_[index].msg_len}, segment_bytes);
+      state.wait = wait;
+      if (std::exchange(state.drop_count, info.drop_count) != info.drop_count) state.drop_time = now - wait;
+      append_segments({&(*payloads_)[index * kMaxReceiveBytes], headers_[index].msg_len}, info.segment_bytes);
     }
     deliver_run();
     return datagram_count;
@@ -119,7 +139,13 @@ class ReceiveBatch {
   struct Slot {
     NativeAddress source;
     iovec vector{};
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+    alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+                                             CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+  };
+  struct MessageInfo {
+    size_t segment_bytes = kMaxReceiveBytes;  // With GRO.
+    std::optional<WallTime> arrival_time;
+    uint32_t drop_count = 0;  // Of the socket, when the message arrived.
   };
   using Payloads = std::array<uint8_t, kReceiveBatchSize * kMaxReceiveBytes>;
 
@@ -129,20 +155,24 @@ class ReceiveBatch {
                                slot.control.data(), slot.control.size()};
   }
 
-  // Sets the IP address of `local` if the kernel reports one, and returns the GRO segment size.
-  static size_t read_control_messages(msghdr& header, SocketAddress& local) {
-    size_t segment_bytes = kMaxReceiveBytes;
+  // Sets the IP address of `local` if the kernel reports one.
+  static MessageInfo read_control_messages(msghdr& header, SocketAddress& local) {
+    MessageInfo info;
     for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
       const uint8_t* data = CMSG_DATA(control);
       if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-        segment_bytes = load_integer<uint32_t>(data);
+        info.segment_bytes = load_integer<uint32_t>(data);
+      } else if (const std::optional<WallTime> time = parse_input_timestamp(*control)) {
+        info.arrival_time = time;
+      } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+        info.drop_count = load_integer<uint32_t>(data);
       } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
         local = SocketAddress::from_ipv4(ntohl(load_integer<in_pktinfo>(data).ipi_addr.s_addr), local.port);
       } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
         std::memcpy(local.ip.data(), data + offsetof(in6_pktinfo, ipi6_addr), local.ip.size());
       }
     }
-    return segment_bytes;
+    return info;
   }
 
   void append_segments(Bytes payload, size_t segment_bytes) {
@@ -157,6 +187,7 @@ class ReceiveBatch {
   std::array<Slot, kReceiveBatchSize> slots_;
   std::array<mmsghdr, kReceiveBatchSize> headers_{};
   size_t message_count_ = 0;
+  Duration wall_offset_{};
   bool expects_large_messages_ = false;
   std::vector<Datagram> run_;
 };
@@ -243,6 +274,11 @@ void UdpSocket::set_type_of_service(int value) const {
   set_option(get_descriptor(), SOL_IPV6, IPV6_TCLASS, value);
 }
 
+void UdpSocket::enable_arrival_reports() const {
+  enable_input_timestamps(get_descriptor());
+  set_option(get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
+}
+
 size_t UdpSocket::read_receive_buffer_bytes() const {
   return static_cast<size_t>(read_buffer_size(get_descriptor(), SO_RCVBUF));
 }
@@ -254,18 +290,23 @@ uint64_t UdpSocket::read_drop_count() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_limit, bool* has_stopped_early) const {
+size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_limit, ReceiveState* state) const {
   thread_local ReceiveBatch batch;
+  ReceiveState unused_state;
+  if (state == nullptr) state = &unused_state;
   const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
   const Instant deadline = read_monotonic_clock() + kMaxReceiveTime;
   size_t datagram_count = 0;
   for (size_t message_count = 0; message_count < kReadsPerCall; message_count += batch.get_message_count()) {
     const bool has_more = batch.read_messages(get_descriptor());
-    datagram_count += batch.deliver_messages(local, on_receive);
-    if (!has_more) return datagram_count;
+    datagram_count += batch.deliver_messages(local, on_receive, *state);
+    if (!has_more) {
+      state->empty_wall_offset = batch.get_wall_offset();
+      return datagram_count;
+    }
     if (datagram_count >= datagram_limit || read_monotonic_clock() >= deadline) break;
   }
-  if (has_stopped_early != nullptr) *has_stopped_early = true;
+  state->has_stopped_early = true;
   return datagram_count;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,6 +24,16 @@ struct UdpSocketOptions {
   bool reuses_address = false;   // Lets other processes bind the address too, as receivers of a multicast group do.
   bool is_ipv6_only = false;     // [::] does not receive IPv4.
   unsigned interface_index = 0;  // If it is not 0, only this interface is used.
+};
+
+// What UdpSocket::receive learns besides the datagrams. It is current during each callback.
+struct ReceiveState {
+  bool has_stopped_early = false;
+  // The rest needs UdpSocket::enable_arrival_reports.
+  Duration wait{};  // For how long the last datagram of the callback has waited in the socket.
+  uint32_t drop_count = 0;
+  Instant drop_time = kLongAgo;               // When the first datagram after the newest known drop arrived.
+  std::optional<Duration> empty_wall_offset;  // The wall clock's offset when the socket was last empty.
 };
 
 class UdpSocket {
@@ -48,6 +59,8 @@ class UdpSocket {
   void set_time_to_live(int value) const;
   void set_type_of_service(int value) const;
 
+  void enable_arrival_reports() const;
+
   int get_descriptor() const { return descriptor_.get(); }
   const SocketAddress& get_address() const { return address_; }
   bool is_wildcard() const { return is_wildcard_; }
@@ -57,9 +70,9 @@ class UdpSocket {
   // Passes queued datagrams to `on_receive`, in runs that share a route, and returns their count. The body and the tag
   // of each are adjacent in memory. So that the caller's timers stay on time, it stops once it has passed
   // `datagram_limit` datagrams, has read kReadsPerCall single datagrams and GRO batches, or after kMaxReceiveTime. It
-  // then sets *has_stopped_early.
+  // then sets state->has_stopped_early.
   size_t receive(const ReceiveCallback& on_receive, size_t datagram_limit = kReadsPerCall,
-                 bool* has_stopped_early = nullptr) const;
+                 ReceiveState* state = nullptr) const;
   // The size of the receive buffer that the host has granted.
   size_t read_receive_buffer_bytes() const;
 

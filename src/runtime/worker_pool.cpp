@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
+
+#include "runtime/cpu_quota.h"
 
 namespace feedrelay {
 namespace {
@@ -79,8 +82,10 @@ size_t choose_worker_count(Role role, size_t core_count) {
 
 size_t count_available_cores() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::thread::hardware_concurrency();
-  return static_cast<size_t>(CPU_COUNT(&cores));
+  const size_t count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? static_cast<size_t>(CPU_COUNT(&cores))
+                                                                       : std::thread::hardware_concurrency();
+  const std::optional<CpuQuota> quota = CpuQuota::find();
+  return quota ? std::min(count, static_cast<size_t>(std::ceil(quota->get_core_count()))) : count;
 }
 
 WorkerPool::WorkerPool() = default;

@@ -13,7 +13,7 @@ namespace feedrelay {
 
 // The worker count for a node whose configuration names none.
 size_t choose_worker_count(Role role, size_t core_count);
-// The cores that this process may run on.
+// The cores that this process may run on, or its CPU quota, rounded up, if that is less.
 size_t count_available_cores();
 
 // A worker's loop and network may be used from any one thread before start and after stop, and only from the worker's

@@ -67,7 +67,8 @@ class ChunkPool {
   // Other threads can take chunks while the slab is touched.
   void add_touched_slab() {
     uint8_t* slab = allocate_slab();
-    madvise(slab, kSlabBytes, MADV_POPULATE_WRITE);
+    // It needs Linux 5.14.
+    if (madvise(slab, kSlabBytes, MADV_POPULATE_WRITE) != 0) std::fill_n(slab, kSlabBytes, 0);
     const std::lock_guard lock(mutex_);
     add_chunks(slab);
   }

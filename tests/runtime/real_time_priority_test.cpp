@@ -19,7 +19,7 @@ TEST(RealTimePriorityTest, LeavesAThreadWhosePriorityWasLowered) {
   }).join();
 }
 
-TEST(RealTimePriorityTest, AThreadThatNeverBlocksReturnsToNormalPriority) {
+TEST(RealTimePriorityTest, AThreadThatNeverBlocksReturnsToNormalPriorityForTwoSeconds) {
   std::jthread([] {
     if (!request_real_time_priority()) GTEST_SKIP() << "real-time priority is not permitted";
     EXPECT_EQ(sched_getscheduler(0), SCHED_RR);
@@ -27,6 +27,12 @@ TEST(RealTimePriorityTest, AThreadThatNeverBlocksReturnsToNormalPriority) {
     while (sched_getscheduler(0) == SCHED_RR && read_monotonic_clock() < deadline) {
     }
     EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+    const Instant now = read_monotonic_clock();
+    renew_real_time_priority(now);
+    renew_real_time_priority(now + 1900ms);
+    EXPECT_EQ(sched_getscheduler(0), SCHED_OTHER);
+    renew_real_time_priority(now + 2s);
+    EXPECT_EQ(sched_getscheduler(0), SCHED_RR);
   }).join();
 }
 
