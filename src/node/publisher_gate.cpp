@@ -75,6 +75,52 @@ class PublisherGate::Session final : public ConnectionHandler {
     permit_epochs();
   }
 
+  void describe_other_publishers(Instant now, PublishReply& reply) {
+    if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
+    reply.successor_start = successor_start;
+    reply.is_predecessor_pending =
+        request.needs_numbering && (gate_.query_last_packet(now, *this) || gate_.is_awaiting_redial(now, *this));
+    if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
+      reply.predecessor = gate_.find_predecessor(request);
+    if (request.needs_numbering || !request.first_packet)
+      gate_.views_.get_succession(request.feed).describe_predecessor(request, reply);
+    if (reply.predecessor)
+      reply.predecessor_loop_period =
+          gate_.views_.get_succession(request.feed).find_loop_period(reply.predecessor->position.epoch);
+  }
+
+  // `received` differs from `request` if that has not taken its feed or its epoch.
+  void handle_accepted_request(Instant now, PublishRequest& received, PublishReply& reply) {
+    // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
+    if (request.term.number > 0 && received.feed == request.feed && !is_draining) {
+      gate_.views_.record_active(now, received, acceptance_time);
+      if (request.final_packet) gate_.last_packets_[request.feed] = {request.final_packet->position, get_final_time()};
+    }
+    // A replaced publisher that goes on running is no longer the feed's source, and has not ended it either.
+    if (request.term.number > 0 && received.feed == request.feed &&
+        (!request.is_replaced || request.activity.end_time)) {
+      received.activity.convert_times(received.send_time, now);
+      if (is_draining) {
+        gate_.activities_.record_predecessor(now, request.feed, received.activity);
+      } else {
+        gate_.activities_.record_activity(now, request.feed, received.activity, reply.view.has_standby);
+      }
+    }
+    if (is_draining && request.final_packet) {
+      const PredecessorEnd& end = request.final_packet->position;
+      gate_.drained_ends_[request.feed] = {end.epoch, end.end, end.timestamp};
+    }
+    if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
+      reply.drained_end = drained->second;
+    reply.view = {.has_standby = reply.view.has_standby};
+    SuccessionLog& succession = gate_.views_.get_succession(request.feed);
+    if (received.feed == request.feed) {
+      if (request.term.number > 0) reply.anchor_end = succession.record_anchors(now, request);
+      if (request.probes) reply.probe_result = succession.search_probes(now, request, *request.probes);
+    }
+    if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
+  }
+
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     auto new_request = decode_message<PublishRequest>(message);
@@ -107,17 +153,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (reply.verdict.decision != Decision::kRefused) {
       // The gateways' answers to an earlier publisher are out of date, and so are those from before a rival's end.
       if (link && !was_accepted && !request.is_claim) has_queried_ = false;
-      if (request.needs_numbering && !std::exchange(has_queried_, true)) gate_.queries_.erase(request.feed);
-      reply.successor_start = successor_start;
-      reply.is_predecessor_pending =
-          request.needs_numbering && (gate_.query_last_packet(now, *this) || gate_.is_awaiting_redial(now, *this));
-      if (!reply.is_predecessor_pending || gate_.is_near_predecessor_end(request))
-        reply.predecessor = gate_.find_predecessor(request);
-      if (request.needs_numbering || !request.first_packet)
-        gate_.views_.get_succession(request.feed).describe_predecessor(request, reply);
-      if (reply.predecessor)
-        reply.predecessor_loop_period =
-            gate_.views_.get_succession(request.feed).find_loop_period(reply.predecessor->position.epoch);
+      describe_other_publishers(now, reply);
     }
     if (is_standby && new_request->feed == request.feed) {
       PublisherActivity activity = new_request->activity;
@@ -133,35 +169,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       reply.view.active = gate_.views_.get_view(now, request.feed).active;
     }
     if (link) {
-      // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
-      if (request.term.number > 0 && new_request->feed == request.feed && !is_draining) {
-        gate_.views_.record_active(now, *new_request, acceptance_time);
-        if (request.final_packet)
-          gate_.last_packets_[request.feed] = {request.final_packet->position, get_final_time()};
-      }
-      // A replaced publisher that goes on running is no longer the feed's source, and has not ended it either.
-      if (request.term.number > 0 && new_request->feed == request.feed &&
-          (!request.is_replaced || request.activity.end_time)) {
-        new_request->activity.convert_times(new_request->send_time, now);
-        if (is_draining) {
-          gate_.activities_.record_predecessor(now, request.feed, new_request->activity);
-        } else {
-          gate_.activities_.record_activity(now, request.feed, new_request->activity, reply.view.has_standby);
-        }
-      }
-      if (is_draining && request.final_packet) {
-        const PredecessorEnd& end = request.final_packet->position;
-        gate_.drained_ends_[request.feed] = {end.epoch, end.end, end.timestamp};
-      }
-      if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
-        reply.drained_end = drained->second;
-      reply.view = {.has_standby = reply.view.has_standby};
-      SuccessionLog& succession = gate_.views_.get_succession(request.feed);
-      if (new_request->feed == request.feed) {
-        if (request.term.number > 0) reply.anchor_end = succession.record_anchors(now, request);
-        if (request.probes) reply.probe_result = succession.search_probes(now, request, *request.probes);
-      }
-      if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
+      handle_accepted_request(now, *new_request, reply);
     } else if (is_standby && reply.view.active) {
       reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
     }

@@ -376,10 +376,11 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
 }
 
 // In a loop, the times have chosen the pass.
-EpochJoin StandbyMonitor::classify_join(const InputHistory& history, const Takeover& takeover) const {
-  if (!takeover.cut->is_seamless) return EpochJoin::kNewStream;
+void StandbyMonitor::classify_join(const InputHistory& history, Takeover& takeover) const {
+  takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
+  if (!takeover.cut->is_seamless) return;
   const bool is_unique = !active_->loop_period && history.find_unique_index(takeover.checkpoint.fingerprint);
-  return is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
+  takeover.join = is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
 }
 
 std::optional<EpochCut> StandbyMonitor::find_inherited_cut(const EpochCut& cut) const {
@@ -431,6 +432,28 @@ bool StandbyMonitor::awaits_gateway(const Takeover& takeover) const {
          takeover.start_time > (takeover.first_packet - 1)->arrival_time;
 }
 
+Duration StandbyMonitor::measure_wait(const InputHistory& history, const InputHistory::Iterator& begin) const {
+  const auto content = find_content(history, begin);
+  return content != history.end() ? view_time_ - content->add_time : Duration{};
+}
+
+Duration StandbyMonitor::measure_stall(Instant now, const InputHistory& history, Duration delay) const {
+  const Duration timeout = get_standby_timeout(delay);
+  // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
+  // another ingest, and that is the only remedy if this input lacks packets.
+  const bool is_input_complete =
+      !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2 && !has_just_resumed(now, history, timeout);
+  // A takeover adds a backlog to the load, which makes things worse if this uplink is congested too, or is the same
+  // one.
+  const bool is_congested = view_time_ < uplink_queue_.congestion_time + 2 * delay;
+  // A choked ingest explains the stall. Unlike a silent one, it takes a gateway up to two timeouts to leave.
+  const int timeout_count = view_time_ < ingest_queue_.congestion_time + timeout ? 3 : 2;
+  // A relay that opens the feed while the encoder is silent cannot tell that it lacks nothing.
+  const Duration stalled_time =
+      std::min(stall_, measure_wait(history, history.find_after(view_time_ - lag_ - input_lead_ - timeout)));
+  return is_congested || !is_input_complete ? Duration{} : stalled_time / timeout_count;
+}
+
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
   const Duration observation_time = view_time_ - first_view_time_;
@@ -447,31 +470,15 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
       return find_first_takeover(now, history, delay);
   }
 
-  const auto get_wait = [&](const InputHistory::Iterator& begin) {
-    const auto content = find_content(history, begin);
-    return content != history.end() ? view_time_ - content->add_time : Duration{};
-  };
   const Checkpoint& newest = checkpoints_.back();
   const Duration silence = view_time_ - active_->heard_time;
   const auto later_input = history.find_after(newest.time);
   const bool is_damped = view_time_ < damping_end_;
   compare_inputs(history, delay);
-  // A publisher's small messages may pass a link that its packets do not. A gateway needs half of this time to try
-  // another ingest, and that is the only remedy if this input lacks packets.
-  const bool is_input_complete =
-      !has_lost_match_ && view_time_ > own_loss_time_ + delay / 2 && !has_just_resumed(now, history, timeout);
-  // A takeover adds a backlog to the load, which makes things worse if this uplink is congested too, or is the same
-  // one.
-  const bool is_congested = view_time_ < uplink_queue_.congestion_time + 2 * delay;
-  // A choked ingest explains the stall. Unlike a silent one, it takes a gateway up to two timeouts to leave.
-  const int timeout_count = view_time_ < ingest_queue_.congestion_time + timeout ? 3 : 2;
-  // A relay that opens the feed while the encoder is silent cannot tell that it lacks nothing.
-  const Duration stalled_time =
-      std::min(stall_, get_wait(history.find_after(view_time_ - lag_ - input_lead_ - timeout)));
-  const Duration stall = is_damped || is_congested || !is_input_complete ? Duration{} : stalled_time / timeout_count;
+  const Duration stall = is_damped ? Duration{} : measure_stall(now, history, delay);
   const bool can_fill_loss = input_loss_ && !is_damped && view_time_ > own_loss_time_ + kInputLossMemory;
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
-  if (std::max({silence, stall, get_wait(later_input)}) < timeout && !can_fill_loss) return {};
+  if (std::max({silence, stall, measure_wait(history, later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = find_newest_position(history);
   const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
   // Until then, this input is a late copy of what the network has. A publisher that only sends has later checkpoints.
@@ -490,8 +497,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
 
   Takeover takeover = choose_cut(history, delay, input_lag);
   if (awaits_gateway(takeover)) return {};
-  takeover.join = classify_join(history, takeover);
-  takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
+  classify_join(history, takeover);
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.join == EpochJoin::kExact) return takeover;
   if (!takeover.cut->is_seamless) {
@@ -507,8 +513,9 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
       position ? std::max(newest.time - estimate_transit(delay) - (*position - 1)->arrival_time, Duration{})
                : Duration{};
   // Without a match, input that arrived soon after that may be a late copy of the same content.
-  const Duration input_wait = position ? get_wait(*position) - input_lead
-                                       : get_wait(history.find_after(content_time + timeout / 2)) + timeout / 2;
+  const Duration input_wait = position
+                                  ? measure_wait(history, *position) - input_lead
+                                  : measure_wait(history, history.find_after(content_time + timeout / 2)) + timeout / 2;
   const Duration wait = std::max(silence, input_wait);
   // A change of stream costs packets, so it waits out the interruption that a healthy path may have.
   const Duration required_wait = takeover.cut->is_seamless ? timeout : std::max(timeout * 3 / 2, delay / 4);

@@ -102,6 +102,10 @@ class StandbyMonitor {
   void compare_inputs(const InputHistory& history, Duration delay);
   void measure_lag(const PublisherView& view, bool is_new_term, Duration delay);
   void measure_congestion(QueueEstimate& queue, Duration queue_delay, Duration elapsed, Duration delay) const;
+  // How long the first content from `begin` on has waited.
+  Duration measure_wait(const InputHistory& history, const InputHistory::Iterator& begin) const;
+  // The part of a stall that counts towards the timeout. Zero if a takeover would not help.
+  Duration measure_stall(Instant now, const InputHistory& history, Duration delay) const;
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint, Duration delay) const;
   // How much later this publisher gets the stream than the active one. Empty for another stream.
@@ -115,7 +119,8 @@ class StandbyMonitor {
   // Moves `checkpoint`, and `position` after it in `history`, back to the first packet that the gateways lack.
   void rewind_to_coverage(const InputHistory& history, Duration delay, Checkpoint& checkpoint,
                           InputHistory::Iterator& position) const;
-  EpochJoin classify_join(const InputHistory& history, const Takeover& takeover) const;
+  // Sets Takeover::join and Takeover::is_parent_complete.
+  void classify_join(const InputHistory& history, Takeover& takeover) const;
   // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
   Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
   // For an input that lacks the position of `chosen`. The cut is not before that.
