@@ -63,6 +63,19 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} lacks the current delivery records"
 
+      - alert: FeedrelayRegionUnknown
+        expr: max(feedrelay_network_unknown_subscriptions) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} subscriptions are in a region that is out of contact; feedrelay status names it"
+
+      - alert: FeedrelaySilentSubscriptions
+        expr: max(feedrelay_network_indeterminate_subscriptions) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} subscriptions do not report, and may have ended; feedrelay status names the holders"
+
       - alert: FeedrelayFeedFailed
         expr: max(feedrelay_network_failed_feeds) > 0
         for: 15s

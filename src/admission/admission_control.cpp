@@ -141,6 +141,9 @@ class AdmissionControl final : public RelayAdmissionService {
                             node_.uplink_rate, load_, subscription_count_, feed_counts_.size()});
     status.queue_length = requests_.size();
     if (shedder_.is_saturated()) status.shortage_time = now;
+    for (const auto& [key, client] : subscriptions_) {
+      if (is_shed(*client)) ++status.suspensions[std::string(get_reason_name(shedder_.get_bottleneck()))];
+    }
     return status;
   }
 

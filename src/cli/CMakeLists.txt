@@ -8,7 +8,6 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(feedrelay ${sources})
 target_include_directories(feedrelay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_compile_definitions(feedrelay PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(feedrelay PRIVATE
   absl::time
   feedrelay_admin

@@ -9,6 +9,7 @@
 #include "admin/logging.h"
 #include "cli/process_setup.h"
 #include "security/protocol_version.h"
+#include "security/software_version.h"
 
 namespace feedrelay {
 namespace {
@@ -56,7 +57,8 @@ CommandRegistration::CommandRegistration(const char* name, const char* descripti
 
 ExitStatus run_command_line(int argument_count, const char* const* arguments) {
   CLI::App program("Relays live video feeds between continents, on time and without loss.", "feedrelay");
-  program.set_version_flag("--version", fmt::format("feedrelay {} (protocol {})", FEEDRELAY_VERSION, kProtocolVersion));
+  program.set_version_flag("--version",
+                           fmt::format("feedrelay {} (protocol {})", get_own_version().release, kProtocolVersion));
   program.set_help_all_flag("--help-all", "Print the help of every subcommand and exit");
   program.require_subcommand(0, 1);
   LoggingOptions logging_options;

@@ -25,6 +25,7 @@ struct StatusArguments {
   std::string config_path;
   std::string node_name;
   bool is_json = false;
+  bool lists_versions = false;
 };
 
 Result<json> fetch_document(const std::string& url, const std::string& path) {
@@ -36,12 +37,12 @@ Result<json> fetch_document(const std::string& url, const std::string& path) {
 }
 
 // A gateway begins to collect its view at the first request.
-Result<json> fetch_network_view(const std::string& url) {
-  Result<json> view = fetch_document(url, "/network");
+Result<json> fetch_view(const std::string& url, const std::string& path) {
+  Result<json> view = fetch_document(url, path);
   const auto is_complete = [&] { return view->value("settled", true) && view->value("state", "") != "unknown"; };
   for (int count = 0; count < kMaxViewPollCount && view && !is_complete(); ++count) {
     std::this_thread::sleep_for(kViewPollInterval);
-    view = fetch_document(url, "/network");
+    view = fetch_document(url, path);
   }
   return view;
 }
@@ -67,6 +68,14 @@ Result<std::vector<std::string>> find_urls(const StatusArguments& arguments) {
   return make_error("{} has no node named \"{}\"", arguments.config_path, arguments.node_name);
 }
 
+// Returns whether every node and client that is listed is connected.
+bool print_versions(const StatusArguments& arguments, const json& view) {
+  fmt::print("{}", arguments.is_json ? view.dump(2) + "\n" : format_version_status(view));
+  const auto is_connected = [](const json& entry) { return entry.at("state") == "connected"; };
+  return std::all_of(view.at("nodes").begin(), view.at("nodes").end(), is_connected) &&
+         std::all_of(view.at("clients").begin(), view.at("clients").end(), is_connected);
+}
+
 // Returns whether everything shown is healthy.
 Result<bool> print_status(const StatusArguments& arguments, const std::string& url) {
   const Result<json> status = fetch_document(url, "/status");
@@ -78,11 +87,16 @@ Result<bool> print_status(const StatusArguments& arguments, const std::string& u
   }
   if (status->at("role") != "gateway" && !arguments.config_path.empty() && arguments.node_name.empty())
     return make_error("{} belongs to \"{}\"; run this command on a gateway's host, or use --node", url, name);
+  if (arguments.lists_versions) {
+    if (status->at("role") != "gateway")
+      return make_error("--versions needs a gateway, but {} belongs to \"{}\"", url, name);
+    return fetch_view(url, "/versions").map([&](const json& view) { return print_versions(arguments, view); });
+  }
   if (status->at("role") != "gateway" || !arguments.node_name.empty()) {
     fmt::print("{}", arguments.is_json ? status->dump(2) + "\n" : format_process_status(*status));
     return status->at("healthy").get<bool>();
   }
-  return fetch_network_view(url).map([&](const json& view) {
+  return fetch_view(url, "/network").map([&](const json& view) {
     fmt::print("{}",
                arguments.is_json ? view.dump(2) + "\n" : format_network_status(view) + "\nDashboard: " + url + "/\n");
     return is_network_healthy(view);
@@ -107,7 +121,10 @@ CommandAction define_command(CLI::App& command) {
   CLI::Option* config =
       command.add_option("--config", arguments->config_path, "Ask the first gateway in FILE that answers");
   config->type_name("FILE")->excludes(url);
-  command.add_option("--node", arguments->node_name, "Show only this node")->type_name("NAME")->needs(config);
+  CLI::Option* node =
+      command.add_option("--node", arguments->node_name, "Show only this node")->type_name("NAME")->needs(config);
+  command.add_flag("--versions", arguments->lists_versions, "List the release and protocol of every node and client")
+      ->excludes(node);
   command.add_flag("--json", arguments->is_json, "Print JSON instead of tables");
   command.footer(
       "A gateway shows the whole network; any other process shows itself. Admin addresses are on loopback by default,\n"

@@ -80,6 +80,8 @@ class Connection {
   virtual bool is_established() const = 0;
   // Valid once established.
   virtual const Identity& get_peer() const = 0;
+  // The Capabilities that both ends have, once established.
+  virtual uint64_t get_capabilities() const { return 0; }
   // As the dialler chose it. Paths without a route count too.
   virtual size_t get_path_count() const { return 1; }
   // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.

@@ -152,8 +152,9 @@ const HeldTicket* ConnectionTable::find_ticket(Instant now, const std::string& n
   return !held.issuer || check_certificates(now, *held.issuer) ? &held : nullptr;
 }
 
-void ConnectionTable::report_version_mismatch(const Identity& peer, int peer_version) {
-  if (!outdated_peers_.insert(peer.name).second) return;
+void ConnectionTable::report_version_mismatch(Instant now, const Identity& peer, int peer_version) {
+  const PeerVersion version{peer.name, peer.is_node, static_cast<uint8_t>(peer_version)};
+  if (!counters_.refusal_times.insert_or_assign(version, now).second) return;
   spdlog::error(
       "refused the connection with {0}: it speaks protocol version {1}, and this program speaks version {2}; "
       "upgrade {0}",

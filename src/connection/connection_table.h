@@ -71,7 +71,7 @@ class ConnectionTable {
   const HeldTicket* find_ticket(Instant now, const std::string& node_name) const;
 
   // Logs once per peer.
-  void report_version_mismatch(const Identity& peer, int peer_version);
+  void report_version_mismatch(Instant now, const Identity& peer, int peer_version);
 
  private:
   struct Entry {
@@ -94,7 +94,6 @@ class ConnectionTable {
   size_t revocation_count_ = 0;                     // Of the credentials' list, at the last poll.
   std::optional<TokenKeys> token_keys_;             // Unset until it is needed, which it never is in a client.
   std::map<std::string, HeldTicket> tickets_;
-  std::set<std::string> outdated_peers_;
 };
 
 }  // namespace feedrelay

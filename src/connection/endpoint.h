@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,20 @@ struct DialOptions {
   bool is_failover = false;
 };
 
+struct PeerVersion {
+  std::string name;
+  bool is_node = false;
+  uint8_t protocol = 0;
+  std::string release;  // Empty if unknown.
+
+  auto operator<=>(const PeerVersion&) const = default;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(name, is_node, protocol, release);
+  }
+};
+
 struct EndpointCounters {
   uint64_t malformed_datagrams = 0;
   uint64_t unauthenticated_datagrams = 0;
@@ -42,6 +57,8 @@ struct EndpointCounters {
   uint64_t failed_handshakes = 0;
   uint64_t dropped_handshakes = 0;  // Over the queue or rate limit.
   uint64_t cookie_replies = 0;      // Two per path of a handshake; far more means a flood from forged addresses.
+  std::map<PeerVersion, uint32_t> client_connections;  // Those that are open.
+  std::map<PeerVersion, Instant> refusal_times;        // Of the last handshake with a peer of another protocol.
 };
 
 class Endpoint final : public Node {

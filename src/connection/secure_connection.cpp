@@ -44,7 +44,7 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
   install_keys(now, std::move(handshake.result));
   if (peer_version != kProtocolVersion) {
     ++table_.get_counters().failed_handshakes;
-    table_.report_version_mismatch(peer_, peer_version);
+    table_.report_version_mismatch(now, peer_, peer_version);
     return close(CloseReason::kVersionMismatch);
   }
   poll(now);  // Checks the certificates and sets the deadline.
@@ -53,6 +53,7 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
     return;
   }
   count_completed_handshake();
+  set_counted(!peer_.is_node);
   handler_ = accept(now, *this);
   if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
   if (!is_resumed_) send_own_ticket(now);
@@ -64,8 +65,16 @@ void SecureConnection::count_completed_handshake() {
   if (is_resumed_) ++table_.get_counters().resumed_handshakes;
 }
 
+void SecureConnection::set_counted(bool is_counted) {
+  if (std::exchange(is_counted_, is_counted) == is_counted) return;
+  std::map<PeerVersion, uint32_t>& counts = table_.get_counters().client_connections;
+  const auto entry = counts.try_emplace({peer_.name, false, kProtocolVersion, peer_version_.release}).first;
+  if ((is_counted ? ++entry->second : --entry->second) == 0) counts.erase(entry);
+}
+
 void SecureConnection::install_keys(Instant now, HandshakeResult result) {
   peer_ = std::move(result.peer);
+  peer_version_ = std::move(result.peer_version);
   is_resumed_ = result.is_resumed;
   if (result.issuer) issuer_ = std::make_unique<Identity>(std::move(*result.issuer));
   send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
@@ -115,7 +124,7 @@ void SecureConnection::complete_dialling(Instant now, HandshakeResult result) {
     return;
   }
   if (result.protocol_version != kProtocolVersion) {
-    table_.report_version_mismatch(result.peer, result.protocol_version);
+    table_.report_version_mismatch(now, result.peer, result.protocol_version);
     return fail(now, CloseReason::kVersionMismatch);
   }
   handshake_->send_last_flight(now);
@@ -300,6 +309,7 @@ void SecureConnection::fail(Instant now, CloseReason reason) {
 }
 
 void SecureConnection::discard() {
+  set_counted(false);
   if (is_media_input_enabled_ && is_established()) {
     for (const PathState& path : paths_) {
       if (path.route) table_.remove_media_source(path.route->remote, *this);

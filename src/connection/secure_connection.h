@@ -50,6 +50,7 @@ class SecureConnection final : public Connection {
   const Environment& get_environment() const override { return table_.get_environment(); }
   bool is_established() const override { return phase_ == Phase::kEstablished; }
   const Identity& get_peer() const override { return peer_; }
+  uint64_t get_capabilities() const override { return peer_version_.capabilities; }
   size_t get_path_count() const override { return paths_.size(); }
   const Route* find_route(size_t path_index) const override;
   Duration get_message_wait() const override { return message_wait_; }
@@ -105,6 +106,7 @@ class SecureConnection final : public Connection {
   void install_keys(Instant now, HandshakeResult result);
   void complete_dialling(Instant now, HandshakeResult result);
   void count_completed_handshake();
+  void set_counted(bool is_counted);
   void record_authentic_input(Instant now);
   void receive_frame(Instant now, size_t path_index, Bytes frame);
   void deliver_listed_packets(Instant now, size_t path_index);
@@ -151,6 +153,8 @@ class SecureConnection final : public Connection {
   ConnectionTable& table_;
   Network& network_;
   absl::InlinedVector<PathState, 1> paths_;
+  SoftwareVersion peer_version_;
+  bool is_counted_ = false;               // In EndpointCounters::client_connections.
   ConnectionHandler* handler_ = nullptr;  // Null until an accepted connection has been announced.
   Phase phase_ = Phase::kDialling;
   bool is_media_input_enabled_ = false;

@@ -18,8 +18,12 @@ constexpr std::array<uint8_t, 2> kCipherSuite{0x13, 0x01};  // TLS_AES_128_GCM_S
 
 }  // namespace
 
-TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption)
-    : local_id_(local_id), resumption_(std::move(resumption)), ssl_(SSL_new(credentials.get_tls_context()), SSL_free) {
+TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption,
+                       SoftwareVersion own_version)
+    : local_id_(local_id),
+      resumption_(std::move(resumption)),
+      versions_{std::move(own_version)},
+      ssl_(SSL_new(credentials.get_tls_context()), SSL_free) {
   BIO* input = BIO_new(BIO_s_mem());
   BIO* output = BIO_new(BIO_s_mem());
   FEEDRELAY_CHECK(ssl_ && input != nullptr && output != nullptr);
@@ -29,6 +33,7 @@ TlsSession::TlsSession(const Credentials& credentials, ConnectionId local_id, st
   } else {
     SSL_set_accept_state(ssl_.get());
   }
+  attach_version_exchange(ssl_.get(), versions_);
   if (resumption_) enable_resumption();
 }
 
@@ -104,7 +109,8 @@ Result<HandshakeResult> TlsSession::export_result(size_t path_count) const {
       .receive_keys = keys[is_dialler ? 1 : 0],
       .protocol_version = parse_protocol_version({reinterpret_cast<const char*>(protocol), protocol_size}),
       .is_resumed = resumption != nullptr,
-      .issuer = resumption != nullptr ? resumption->issuer : std::nullopt};
+      .issuer = resumption != nullptr ? resumption->issuer : std::nullopt,
+      .peer_version = versions_.peer_version};
 }
 
 bool TlsSession::verify_alert(Bytes record) {

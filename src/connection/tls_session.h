@@ -11,6 +11,7 @@
 #include "connection/environment.h"
 #include "connection/resumption.h"
 #include "security/credentials.h"
+#include "security/software_version.h"
 #include "wire/connection_id.h"
 
 namespace feedrelay {
@@ -27,6 +28,7 @@ struct HandshakeResult {
   int protocol_version = 0;  // The newest one that both ends know.
   bool is_resumed = false;
   std::optional<Identity> issuer;  // As in Resumption.
+  SoftwareVersion peer_version;    // As in VersionExchange.
 };
 
 class TlsSession {
@@ -44,7 +46,8 @@ class TlsSession {
 
   // `local_id` tells which end this is. If both ends have the same secret in `resumption`, it authenticates them as
   // an external pre-shared key. Otherwise their certificates do.
-  TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption = {});
+  TlsSession(const Credentials& credentials, ConnectionId local_id, std::optional<Resumption> resumption = {},
+             SoftwareVersion own_version = get_own_version());
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -67,6 +70,7 @@ class TlsSession {
 
   ConnectionId local_id_;
   std::optional<Resumption> resumption_;
+  VersionExchange versions_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 

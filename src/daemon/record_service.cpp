@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kWriteInterval = 1s;
 // The source of the records that were read from the disk. No ledger has this ID.
 constexpr uint64_t kDiskSource = 1;
-constexpr size_t kMaxReportRowCount = 200;
 // Records that are copied while the mutex is held.
 constexpr size_t kRecordsPerPart = 4096;
 // Further ones are dropped while the disk is slow, and are requested again.
@@ -303,7 +302,7 @@ BodyReader RecordService::encode_records(const RecordQuery& query) {
   };
 }
 
-Result<std::string> RecordService::format_report(const RecordQuery& query) {
+Result<std::string> RecordService::format_report(const RecordQuery& query, const RowSelection& selection) {
   const RecordCoverage coverage = find_coverage(query);
   if (!coverage.pending_source.empty()) return tl::unexpected(Error{describe_pending_copy(coverage.pending_source)});
   const std::lock_guard report_lock(report_mutex_);
@@ -311,8 +310,8 @@ Result<std::string> RecordService::format_report(const RecordQuery& query) {
   const std::shared_ptr<const NetworkConfig> config = config_;
   lock.unlock();
   Result<std::string> text = select_records(query).map([&](const std::vector<Record>& records) {
-    nlohmann::json report = create_delivery_report(*config, records, query, read_wall_clock(), kMaxReportRowCount);
-    if (files_) add_complete_time(report, records, query, coverage.get_complete_time());
+    nlohmann::json report = create_delivery_report(*config, records, query, read_wall_clock(), selection);
+    add_complete_time(report, records, query, coverage.get_complete_time());
     // A row for each client and feed would take megabytes.
     if (query.client.empty() && query.feed.empty()) {
       for (nlohmann::json& client : report.at("clients")) client.erase("feeds");

@@ -35,7 +35,7 @@ class RecordService {
   void write_status(StatusReport& report);
   // The bodies of /records and /report.
   BodyReader encode_records(const RecordQuery& query);
-  Result<std::string> format_report(const RecordQuery& query);
+  Result<std::string> format_report(const RecordQuery& query, const RowSelection& selection);
 
  private:
   Result<std::vector<Record>> select_records(const RecordQuery& query);

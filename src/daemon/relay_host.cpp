@@ -138,8 +138,10 @@ Result<> RelayHost::run(RelayHooks hooks) {
 Result<std::unique_ptr<AdminServer>> RelayHost::start_admin_server() {
   AdminOptions options{get_admin_address(setup_.node), setup_.node.name, std::string(get_role_name(setup_.node.role)),
                        [this](StatusReport& report) { write_status(report); }};
-  if (setup_.node.role == Role::kGateway)
+  if (setup_.node.role == Role::kGateway) {
     options.format_network_view = [this] { return telemetry_.format_network_view(); };
+    options.format_version_view = [this] { return telemetry_.format_version_view(); };
+  }
   if (setup_.node.role == Role::kGateway || setup_.node.role == Role::kArchive) {
     options.encode_records = std::bind_front(&RecordService::encode_records, &telemetry_.get_records());
     options.format_report = std::bind_front(&RecordService::format_report, &telemetry_.get_records());

@@ -4,6 +4,7 @@
 
 #include "monitoring/network_view.h"
 #include "monitoring/status_report.h"
+#include "monitoring/version_view.h"
 #include "runtime/clock.h"
 
 namespace feedrelay {
@@ -61,6 +62,18 @@ std::string TelemetryService::format_network_view() {
   view["gateway"] = node_name_;
   view["unix_time"] = read_wall_clock().time_since_epoch() / 1s;
   view["settled"] = telemetry_.is_settled(now);
+  return format_json_text(view);
+}
+
+std::string TelemetryService::format_version_view() {
+  const std::lock_guard lock(mutex_);
+  const Instant now = read_monotonic_clock();
+  telemetry_.request_versions(now);
+  telemetry_.request_summaries(now);
+  const NodeSummaries summaries = telemetry_.get_summaries(now);
+  nlohmann::json view = create_version_view(*config_, summaries);
+  view["settled"] = telemetry_.is_settled(now) &&
+                    std::ranges::none_of(summaries, [](const auto& entry) { return entry.second.versions.empty(); });
   return format_json_text(view);
 }
 

@@ -24,6 +24,7 @@ class TelemetryService {
   std::shared_ptr<const NetworkConfig> get_config();
   // Returns the latest view as JSON, and requests the next. Callable from any thread.
   std::string format_network_view();
+  std::string format_version_view();
   RecordService& get_records() { return records_; }
 
  private:

@@ -1,6 +1,5 @@
 pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
 add_module(monitoring feedrelay_records PkgConfig::microhttpd prometheus-cpp-core)
-target_compile_definitions(feedrelay_monitoring PRIVATE FEEDRELAY_VERSION="${PROJECT_VERSION}")
 
 # Embeds each file of dashboard/ as {"/NAME", R"asset(TEXT)asset"}.
 file(GLOB dashboard_paths CONFIGURE_DEPENDS dashboard/*)

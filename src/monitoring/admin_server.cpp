@@ -15,10 +15,12 @@
 #include "runtime/file_descriptor.h"
 #include "runtime/native_address.h"
 #include "security/protocol_version.h"
+#include "security/software_version.h"
 
 namespace feedrelay {
 namespace {
 
+constexpr size_t kMaxReportRowCount = 200;
 constexpr unsigned kMaxConnectionCount = 128;
 constexpr unsigned kIdleTimeoutSeconds = 10;
 // For a response whose parts wait for a disk.
@@ -85,7 +87,7 @@ Response create_report_response(const AdminOptions& options, std::string_view pa
   const StatusSection root = report.get_root();
   root.add_text("name", options.name);
   root.add_state("role", "The role of this process.", options.role);
-  root.add_state("version", "The version of this process.", FEEDRELAY_VERSION);
+  root.add_state("version", "The version of this process.", get_own_version().release);
   root.add_gauge("protocol_version", "The version of the protocol that this process speaks.", kProtocolVersion);
   options.write_status(report);
   if (path == "/metrics") return {MHD_HTTP_OK, "text/plain; version=0.0.4; charset=utf-8", report.format_metrics()};
@@ -110,7 +112,13 @@ Response create_record_response(const AdminOptions& options, MHD_Connection* con
   }
   MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kRecordTimeoutSeconds);
   if (path == "/records") return {MHD_HTTP_OK, "application/octet-stream", "", options.encode_records(query)};
-  Result<std::string> body = options.format_report(query);
+  RowSelection selection{kMaxReportRowCount};
+  for (const auto& [name, offset] :
+       {std::pair{"gap_offset", &selection.gap_offset}, {"event_offset", &selection.event_offset}}) {
+    if (const std::string text = get_parameter(name); !text.empty() && !absl::SimpleAtoi(text, offset))
+      return {MHD_HTTP_BAD_REQUEST, kPlainText, fmt::format("{}={} is not a count\n", name, quote_text(text))};
+  }
+  Result<std::string> body = options.format_report(query, selection);
   if (!body) return {MHD_HTTP_INTERNAL_SERVER_ERROR, kPlainText, body.error().message};
   return {MHD_HTTP_OK, kJson, std::move(*body)};
 }
@@ -121,7 +129,7 @@ Response create_response(AdminServer::Context& context, MHD_Connection* connecti
   if (method != "GET" && method != "HEAD") {
     return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
   }
-  const bool names_holders = path == "/records" || path == "/report" || path == "/network";
+  const bool names_holders = path == "/records" || path == "/report" || path == "/network" || path == "/versions";
   if (names_holders && is_loopback(options.address) && !is_local_host_name(connection)) {
     return {
         MHD_HTTP_FORBIDDEN, kPlainText,
@@ -133,6 +141,7 @@ Response create_response(AdminServer::Context& context, MHD_Connection* connecti
   if (path == "/metrics" || path == "/status" || path == "/health") return create_report_response(options, path);
   if (options.format_network_view) {
     if (path == "/network") return {MHD_HTTP_OK, kJson, options.format_network_view()};
+    if (path == "/versions") return {MHD_HTTP_OK, kJson, options.format_version_view()};
     if (const auto asset = find_dashboard_asset(path))
       return {MHD_HTTP_OK, asset->content_type, std::string(asset->body)};
   }

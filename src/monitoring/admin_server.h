@@ -1,5 +1,5 @@
 // The read-only HTTP interface of a node or client: /metrics, /status and /health, on a gateway or archive /records and
-// /report, and on a gateway /network and the dashboard. docs/monitoring.md describes them.
+// /report, and on a gateway /network, /versions and the dashboard. docs/monitoring.md describes them.
 #pragma once
 
 #include <functional>
@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "base/error.h"
+#include "monitoring/delivery_report.h"
 #include "monitoring/status_report.h"
 #include "records/record.h"
 #include "routing/network_config.h"
@@ -21,7 +22,7 @@ namespace feedrelay {
 // Returns the next part of a response, which may be empty, or null after the last.
 using BodyReader = std::function<std::optional<Buffer>()>;
 
-// The callbacks run on the threads of the server's connections, the first two one at a time. They read other threads'
+// The callbacks run on the threads of the server's connections, the first three one at a time. They read other threads'
 // state through a Sampler or a NodeMonitor.
 struct AdminOptions {
   SocketAddress address = SocketAddress::from_ipv4(0x7f000001, 0);  // Loopback, on a free port.
@@ -29,9 +30,10 @@ struct AdminOptions {
   std::string role;  // A node's role, or "publisher", "subscriber" or "replay".
   std::function<void(StatusReport& report)> write_status;
   std::function<std::string()> format_network_view;  // Gateways only.
+  std::function<std::string()> format_version_view;  // Gateways only.
   // Gateways and archives only.
   std::function<BodyReader(const RecordQuery& query)> encode_records;
-  std::function<Result<std::string>(const RecordQuery& query)> format_report;
+  std::function<Result<std::string>(const RecordQuery& query, const RowSelection& selection)> format_report;
 };
 
 // The node's admin_address. By default, loopback with the port number of its first UDP address.
@@ -49,7 +51,7 @@ class AdminServer {
 
   struct Context {
     AdminOptions options;
-    std::mutex status_mutex;  // Held during write_status and format_network_view.
+    std::mutex status_mutex;  // Held during write_status and the formatting of a view.
   };
 
  private:

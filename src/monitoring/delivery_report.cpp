@@ -152,9 +152,10 @@ json create_event(const Event& event) {
 }
 
 template <class Item>
-json create_newest(const std::vector<Item>& items, size_t max_count, json (*create)(const Item&)) {
+json create_newest(const std::vector<Item>& items, size_t offset, size_t max_count, json (*create)(const Item&)) {
   json views = json::array();
-  for (const Item& item : std::span(items).last(std::min(items.size(), max_count))) views.push_back(create(item));
+  const std::span<const Item> older_items = std::span(items).first(items.size() - std::min(items.size(), offset));
+  for (const Item& item : older_items.last(std::min(older_items.size(), max_count))) views.push_back(create(item));
   return views;
 }
 
@@ -165,7 +166,7 @@ std::string format_utc_time(WallTime time) {
 }
 
 json create_delivery_report(const NetworkConfig& config, std::span<const Record> records, const RecordQuery& query,
-                            WallTime now, size_t max_row_count) {
+                            WallTime now, const RowSelection& selection) {
   const Attribution attribution(config, records, now);
   std::map<std::string, std::map<std::string, Totals>> totals_by_client;
   std::vector<Gap> gaps;
@@ -203,10 +204,10 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
           {"to", format_utc_time(std::min(query.to, now))},
           {"clients", std::move(clients)},
           {"gap_count", gaps.size()},
-          {"gaps", create_newest(gaps, max_row_count, create_gap)},
-          {"unknown_periods", create_newest(unknown_periods, max_row_count, create_gap)},
+          {"gaps", create_newest(gaps, selection.gap_offset, selection.max_count, create_gap)},
+          {"unknown_periods", create_newest(unknown_periods, 0, selection.max_count, create_gap)},
           {"event_count", events.size()},
-          {"events", create_newest(events, max_row_count, create_event)}};
+          {"events", create_newest(events, selection.event_offset, selection.max_count, create_event)}};
 }
 
 void add_complete_time(json& report, std::span<const Record> records, const RecordQuery& query, WallTime covered_time) {

@@ -63,6 +63,12 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
   for (const std::string& feed : view.unconfigured_feeds) feeds[feed] = {feed, feed};
   std::set<std::string_view> regions;
   for (const NodeConfig& node : config.nodes) regions.insert(node.region);
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kIngest || !attribution.is_region_down(node.region)) continue;
+    for (const FeedConfig& feed : config.feeds) {
+      if (feed.venue == node.venue) view.unknown_feeds.insert(feed.name);
+    }
+  }
 
   std::map<std::pair<Outcome, std::string>, Outage> outages;
   for (const auto& [series, record] : ledger.get_current_records()) {
@@ -75,23 +81,21 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     const std::optional<Finding> finding = record->is_event() ? std::nullopt : attribution.find_current(*record);
     if (!finding) continue;
     const bool is_unreported = attribution.is_unreported(*record);
-    if (finding->outcome == Outcome::kIndeterminate ? is_unreported : is_gap(finding->outcome)) {
+    // A feed whose region is in contact cannot reach one that is not. Nothing shows that of any other feed.
+    const bool is_unknown = attribution.is_region_down(record->region) && view.unknown_feeds.contains(record->subject);
+    if (finding->outcome == Outcome::kOffAir && !is_unknown)
+      view.waiting_clients[record->subject].insert(record->series.client);
+    if (!is_unknown && (finding->outcome == Outcome::kIndeterminate ? is_unreported : is_gap(finding->outcome))) {
       add_subscription(outages[{finding->outcome, find_subject(*finding, *record, feed->second)}], *finding, *record,
                        is_unreported ? record->get_end() : record->start);
       if (finding->outcome == Outcome::kIndeterminate) continue;
     }
     for (SubscriptionCounts* counts :
          {&view.counts, &view.counts_by_region[record->region], &view.counts_by_feed[record->subject]}) {
-      ++counts->by_outcome[finding->outcome];
+      ++(is_unknown ? counts->unknown : counts->by_outcome[finding->outcome]);
       ++counts->total;
       counts->declared_rate += feed->second.bitrate;
-      counts->affected += is_gap(finding->outcome) ? 1 : 0;
-    }
-  }
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != Role::kIngest || !attribution.is_region_down(node.region)) continue;
-    for (const FeedConfig& feed : config.feeds) {
-      if (feed.venue == node.venue) view.unknown_feeds.insert(feed.name);
+      counts->affected += is_gap(finding->outcome) && !is_unknown ? 1 : 0;
     }
   }
   for (auto& [key, outage] : outages) {
@@ -111,6 +115,10 @@ void write_delivery_status(const DeliveryView& view, StatusReport& report) {
   const StatusSection section = report.get_root().add_section("network");
   section.add_flag("records_current", "Whether this gateway has the current records of all regions.", view.is_current);
   section.add_gauge("subscriptions", "Subscriptions in all regions.", static_cast<double>(view.counts.total));
+  section.add_gauge("unknown_subscriptions", "Subscriptions whose region and whose feed's region are out of contact.",
+                    static_cast<double>(view.counts.unknown));
+  section.add_gauge("waiting_subscriptions", "Subscriptions that wait for a feed that is off air.",
+                    static_cast<double>(view.counts.get_count(Outcome::kOffAir)));
   section.add_gauge("failed_feeds", "Feeds whose encoder, publisher or venue has failed.",
                     static_cast<double>(std::ranges::count_if(
                         view.feed_events, [](const auto& entry) { return entry.second != EventKind::kOffAir; })));

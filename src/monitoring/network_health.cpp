@@ -45,10 +45,12 @@ class Assessment {
     add_requests();
     std::stable_partition(problems_.begin(), problems_.end(),
                           [](const json& problem) { return problem.at("severity") != "warning"; });
+    has_risk_ = !problems_.empty();
+    add_awaited_feeds();
   }
 
   json create_view() const {
-    const char* state = problems_.empty() ? "on_air" : "at_risk";
+    const char* state = has_risk_ ? "at_risk" : "on_air";
     const auto is_awaited_and_unknown = [](const json& feed) {
       return feed.at("state") == "unknown" && feed.at("subscriptions") > 0;
     };
@@ -62,6 +64,11 @@ class Assessment {
  private:
   void add_risk(bool is_failure, const std::string& subject, const std::string& detail) {
     problems_.push_back({{"severity", is_failure ? "failure" : "warning"}, {"subject", subject}, {"detail", detail}});
+  }
+
+  bool has_unknown_subscriptions(const std::string& region) const {
+    const auto counts = delivery_.counts_by_region.find(region);
+    return counts != delivery_.counts_by_region.end() && counts->second.unknown > 0;
   }
 
   void add_outages() {
@@ -80,7 +87,27 @@ class Assessment {
     }
   }
 
+  // No failure, but a publisher whose encoder has closed its pipe in mid-match ends its feed in order too.
+  void add_awaited_feeds() {
+    for (const json& feed : view_.at("feeds")) {
+      const auto clients = delivery_.waiting_clients.find(feed.at("name"));
+      if (feed.at("state") != "off_air" || clients == delivery_.waiting_clients.end()) continue;
+      const json& heard_time = feed.at("publisher_heard_at");
+      problems_.push_back(
+          {{"severity", "notice"},
+           {"subject", feed.at("name")},
+           {"detail", fmt::format("off air, no publisher heard {}; waiting subscriptions: {}",
+                                  heard_time.is_null() ? "in the last day" : "since " + heard_time.get<std::string>(),
+                                  feed.at("waiting_subscriptions").get<uint64_t>())},
+           {"clients", clients->second}});
+    }
+  }
+
   void add_uncertainties() {
+    for (const auto& [region, counts] : delivery_.counts_by_region) {
+      if (counts.unknown > 0)
+        add_risk(true, region, fmt::format("out of contact; subscriptions whose state is unknown: {}", counts.unknown));
+    }
     if (const std::optional<Outage>& silent = delivery_.indeterminate) {
       add_risk(false, format_names({silent->clients.begin(), silent->clients.end()}),
                fmt::format("silent subscriptions that may have ended: {}, the first since {}",
@@ -104,7 +131,8 @@ class Assessment {
     for (const auto& [key, names] : groups) {
       const auto& [region, symptom, is_failure] = key;
       const bool is_explained =
-          !reachable_regions_.contains(region) && std::ranges::count(delivery_.outages, region, &Outage::subject) > 0;
+          !reachable_regions_.contains(region) &&
+          (std::ranges::count(delivery_.outages, region, &Outage::subject) > 0 || has_unknown_subscriptions(region));
       if (!is_explained) add_risk(is_failure, format_names(names), symptom);
     }
   }
@@ -182,6 +210,7 @@ class Assessment {
   const json& view_;
   const DeliveryView& delivery_;
   std::vector<json> problems_;
+  bool has_risk_ = false;
   bool has_archive_ = false;  // One that is reachable.
   std::set<std::string> unreachable_nodes_;
   std::set<std::string> reachable_regions_;

@@ -25,6 +25,7 @@ json format_counts(const SubscriptionCounts& counts) {
   return {{"subscriptions", counts.total},
           {"on_air_subscriptions", counts.get_count(Outcome::kOnAir)},
           {"waiting_subscriptions", counts.get_count(Outcome::kOffAir)},
+          {"unknown_subscriptions", counts.unknown},
           {"affected_subscriptions", counts.affected}};
 }
 

@@ -103,6 +103,12 @@ void merge_sample(NodeSample& total, const NodeSample& worker) {
   total.status.invalid_messages += worker.status.invalid_messages;
   add_counters(total.status.sent, worker.status.sent, kSendCounterFields);
   add_counters(total.status.endpoint, worker.status.endpoint, kEndpointCounterFields);
+  for (const auto& [version, count] : worker.status.endpoint.client_connections)
+    total.status.endpoint.client_connections[version] += count;
+  for (const auto& [version, time] : worker.status.endpoint.refusal_times) {
+    Instant& latest_time = total.status.endpoint.refusal_times.try_emplace(version, time).first->second;
+    latest_time = std::max(latest_time, time);
+  }
   add_counters(total.udp.sent, worker.udp.sent, kUdpSendCounterFields);
   total.udp.received_datagrams += worker.udp.received_datagrams;
   total.udp.receive_drops += worker.udp.receive_drops;
@@ -122,6 +128,10 @@ std::vector<std::string> find_own_problems(Instant now, const NodeSample& sample
   if (!sample.upstream_path_rates.empty() && std::none_of(links.begin(), links.end(), is_healthy_upstream)) {
     problems.emplace_back("no upstream link is healthy");
   }
+  if (!sample.status.admission) return problems;
+  // Without the number, so that the edges of a region with one reason are one problem of the network.
+  for (const auto& [reason, count] : sample.status.admission->suspensions)
+    problems.push_back(fmt::format("it has suspended subscriptions ({})", reason));
   return problems;
 }
 

@@ -57,6 +57,10 @@ void write_admission(const StatusSection& section, const AdmissionStatus& admiss
   for (const WaitingRequests& requests : admission.waiting_requests) waiting_count += requests.requester_ids.size();
   section.add_gauge("waiting_requests", "On a gateway, the requesters that it has queued or refused, and that wait.",
                     static_cast<double>(waiting_count));
+  size_t suspended_count = 0;
+  for (const auto& [reason, count] : admission.suspensions) suspended_count += count;
+  section.add_gauge("suspended_subscriptions", "On an edge, the subscriptions that it lacks the capacity to serve.",
+                    static_cast<double>(suspended_count));
   section.add_gauge("queue_length", "Requests that wait for an answer.", static_cast<double>(admission.queue_length));
   section.add_counter("accepted_requests", "New subscriptions directed or admitted.", admission.accepted_requests);
   section.add_counter("failover_requests", "Existing subscriptions directed or admitted.", admission.failover_requests);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "security/protocol_version.h"
+#include "security/software_version.h"
+
 namespace feedrelay {
 namespace {
 
@@ -10,6 +13,8 @@ constexpr size_t kMaxProblemBytes = 160;
 constexpr size_t kMaxRefusalReasonCount = 16;
 // Likewise for WaitingRequests.
 constexpr size_t kMaxRequesterCount = 160;
+// A refused peer that still runs dials again within this time.
+constexpr Duration kRefusalLifetime = 30s;
 
 uint32_t to_parts_per_million(double ratio) {
   return static_cast<uint32_t>(std::clamp(ratio, 0.0, 1.0) * kPartsPerMillion);
@@ -74,6 +79,11 @@ std::vector<WaitingRequests> split_requests(const std::vector<WaitingRequests>& 
 NodeSummary summarize_node(const NodeConfig& node, const NodeSample& sample, const std::vector<std::string>& problems,
                            const SaveLags& save_lags) {
   NodeSummary summary{summarize_load(node, sample, problems)};
+  summary.versions.push_back({node.name, true, kProtocolVersion, get_own_version().release});
+  for (const auto& [version, count] : sample.status.endpoint.client_connections) summary.versions.push_back(version);
+  for (const auto& [version, time] : sample.status.endpoint.refusal_times) {
+    if (sample.time - time < kRefusalLifetime) summary.versions.push_back(version);
+  }
   if (node.role == Role::kEdge) return summary;
   for (const LinkStatus& link : sample.status.links) {
     if (node.role != Role::kGateway || !link.is_upstream) continue;

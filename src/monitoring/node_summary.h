@@ -99,11 +99,12 @@ struct NodeSummary {
   std::vector<LinkSummary> links;
   std::vector<FeedSummary> feeds;
   std::vector<WaitingRequests> requests;  // Gateways only. Each fits a datagram.
+  std::vector<PeerVersion> versions;      // Its own, its clients' and those of refused peers. Sent only on request.
   Duration age{};                         // Since its arrival at this node. Not on the wire.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(load, links, feeds, requests);
+    visit(load, links, feeds, requests, versions);
   }
 };
 

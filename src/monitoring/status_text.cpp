@@ -72,9 +72,11 @@ std::string format_nodes(const json& nodes) {
 }
 
 std::string format_health(const json& view) {
-  std::string text = fmt::format("State: {}. Of {} subscriptions, {} are on air and {} lack packets.\n",
+  const size_t unknown_count = view.at("unknown_subscriptions");
+  std::string text = fmt::format("State: {}. Of {} subscriptions, {} are on air and {} lack packets{}.\n",
                                  format_cell(view.at("state")), view.at("subscriptions").dump(),
-                                 view.at("on_air_subscriptions").dump(), view.at("affected_subscriptions").dump());
+                                 view.at("on_air_subscriptions").dump(), view.at("affected_subscriptions").dump(),
+                                 unknown_count > 0 ? fmt::format("; {} are unknown", unknown_count) : "");
   for (const json& problem : view.at("problems")) {
     const std::string subject = format_cell(problem.at("subject"));
     text += fmt::format("  {}: {}{}{}\n", format_cell(problem.value("cause", problem.at("severity"))), subject,
@@ -132,9 +134,19 @@ std::string format_network_status(const json& view) {
                         {"MARGIN", "margin_seconds", format_milliseconds},
                         {"SAVE LAG", "save_lag_seconds", format_milliseconds},
                         {"SUBSCRIPTIONS", "subscriptions"},
-                        {"AFFECTED", "affected_subscriptions"}},
+                        {"AFFECTED", "affected_subscriptions"},
+                        {"PUBLISHER LAST HEARD", "publisher_heard_at"}},
                        view.at("feeds"));
   return text + format_nodes(view.at("nodes"));
+}
+
+std::string format_version_status(const json& view) {
+  const std::string nodes = format_table(
+      {{"NODE", "name"}, {"ROLE", "role"}, {"RELEASE", "release"}, {"PROTOCOL", "protocol"}, {"STATE", "state"}},
+      view.at("nodes"));
+  return nodes.substr(1) +
+         format_table({{"CLIENT", "name"}, {"RELEASE", "release"}, {"PROTOCOL", "protocol"}, {"STATE", "state"}},
+                      view.at("clients"));
 }
 
 bool is_network_healthy(const json& view) { return view.at("state") == "on_air"; }

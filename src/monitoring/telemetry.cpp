@@ -19,10 +19,11 @@ constexpr size_t kMaxPartBytes = kMaxMessageBytes - 300;
 struct SummaryRequest {
   static constexpr uint8_t kType = kFirstTelemetryMessageType;
   bool includes_region = false;
+  uint16_t version_ms = 0;  // For how long the summaries are to have their `versions`.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(includes_region);
+    visit(includes_region, version_ms);
   }
 };
 
@@ -40,12 +41,16 @@ struct SummaryReport {
 struct RelayRequest {
   static constexpr uint8_t kType = kFirstTelemetryMessageType + 2;
   std::string region;
+  uint16_t version_ms = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(region);
+    visit(region, version_ms);
   }
 };
+
+// By more than its transit, or two gateways would prolong each other's request.
+Duration shorten_request(uint16_t version_ms) { return version_ms * 1ms - Telemetry::kRefreshInterval; }
 
 template <class Value>
 size_t get_encoded_size(const Value& value) {
@@ -54,7 +59,7 @@ size_t get_encoded_size(const Value& value) {
   return bytes.size();
 }
 
-std::vector<SummaryPart> split_summary(const std::string& node, const NodeSummary& summary) {
+std::vector<SummaryPart> split_summary(const std::string& node, const NodeSummary& summary, bool includes_versions) {
   std::vector<SummaryPart> parts{{.node = node, .summary = {summary.load}}};
   size_t part_bytes = get_encoded_size(summary.load);
   const auto reserve_bytes = [&](size_t size) -> NodeSummary& {
@@ -68,6 +73,9 @@ std::vector<SummaryPart> split_summary(const std::string& node, const NodeSummar
   for (const FeedSummary& feed : summary.feeds) reserve_bytes(get_encoded_size(feed)).feeds.push_back(feed);
   for (const WaitingRequests& requests : summary.requests)
     reserve_bytes(get_encoded_size(requests)).requests.push_back(requests);
+  for (const PeerVersion& version : summary.versions) {
+    if (includes_versions) reserve_bytes(get_encoded_size(version)).versions.push_back(version);
+  }
   for (SummaryPart& part : parts) part.count = static_cast<uint16_t>(parts.size());
   return parts;
 }
@@ -91,12 +99,14 @@ void Telemetry::receive_message(Instant now, const std::string& peer, Bytes mess
   const NodeConfig* sender = find_node(peer);
   if (sender == nullptr) return;
   if (const auto request = decode_message<SummaryRequest>(message); request && sender->role == Role::kGateway) {
-    send_parts(peer, split_summary(node_name_, summarize_()));
+    version_end_time_ = std::max(version_end_time_, now + shorten_request(request->version_ms));
+    send_parts(peer, split_summary(node_name_, summarize_(), now < version_end_time_));
     if (!request->includes_region) return;
     request_region_summaries(now);
     waiting_gateways_.insert(peer);
   } else if (const auto relay_request = decode_message<RelayRequest>(message);
              relay_request && sender->role == Role::kGateway && nodes_.at(node_name_)->role == Role::kGateway) {
+    version_end_time_ = std::max(version_end_time_, now + shorten_request(relay_request->version_ms));
     const auto is_in_region = [&](const NodeConfig& node) { return node.region == relay_request->region; };
     send_parts(peer, collect_parts(is_in_region, now - kRefreshInterval - kCollectionTime, kLongAgo));
     request_direct_summaries(now);
@@ -121,11 +131,17 @@ void Telemetry::request_summaries(Instant now) {
   if (request_direct_summaries(now) && first_request_time_ < now) request_relayed_summaries(now, previous_request_time);
 }
 
+void Telemetry::request_versions(Instant now) { version_end_time_ = now + kMaxSummaryAge; }
+
+uint16_t Telemetry::get_version_ms(Instant now) const {
+  return static_cast<uint16_t>(std::max<Duration>(version_end_time_ - now, 0s) / 1ms);
+}
+
 bool Telemetry::request_direct_summaries(Instant now) {
   if (now - request_time_ < kMinRequestInterval) return false;
   if (now - request_time_ > kMaxSummaryAge - kRefreshInterval) first_request_time_ = now;
   request_region_summaries(now);
-  request_gateway_summaries();
+  request_gateway_summaries(now);
   request_time_ = now;
   return true;
 }
@@ -147,6 +163,7 @@ NodeSummaries Telemetry::get_summaries(Instant now) const {
       summary.links.insert(summary.links.end(), part.summary.links.begin(), part.summary.links.end());
       summary.feeds.insert(summary.feeds.end(), part.summary.feeds.begin(), part.summary.feeds.end());
       summary.requests.insert(summary.requests.end(), part.summary.requests.begin(), part.summary.requests.end());
+      summary.versions.insert(summary.versions.end(), part.summary.versions.begin(), part.summary.versions.end());
     }
     summaries.emplace(name, std::move(summary));
   }
@@ -183,11 +200,11 @@ void Telemetry::request_region_summaries(Instant now) {
   if (now - region_request_time_ < kMinRequestInterval) return;
   region_request_time_ = now;
   for (const NodeConfig& node : config_->nodes) {
-    if (is_region_member(node)) send_(node.name, encode_message(SummaryRequest{}));
+    if (is_region_member(node)) send_(node.name, encode_message(SummaryRequest{false, get_version_ms(now)}));
   }
 }
 
-void Telemetry::request_gateway_summaries() {
+void Telemetry::request_gateway_summaries(Instant now) {
   std::map<std::string, std::vector<std::string>> gateways_by_region;
   for (const NodeConfig& node : config_->nodes) {
     if (node.role == Role::kGateway && node.name != node_name_) gateways_by_region[node.region].push_back(node.name);
@@ -200,7 +217,8 @@ void Telemetry::request_gateway_summaries() {
     }
     const bool is_remote = region != nodes_.at(node_name_)->region;
     for (size_t index = 0; index < gateways.size(); ++index) {
-      send_(gateways[index], encode_message(SummaryRequest{is_remote && index == collector_index % gateways.size()}));
+      send_(gateways[index], encode_message(SummaryRequest{is_remote && index == collector_index % gateways.size(),
+                                                           get_version_ms(now)}));
     }
   }
 }
@@ -217,7 +235,7 @@ void Telemetry::request_relayed_summaries(Instant now, Instant previous_request_
     if (gateway != nullptr || region == nodes_.at(node_name_)->region) continue;
     relay_request_times_[region] = now;
     for (const auto& [other_region, relay] : relays) {
-      if (relay != nullptr) send_(relay->name, encode_message(RelayRequest{region}));
+      if (relay != nullptr) send_(relay->name, encode_message(RelayRequest{region, get_version_ms(now)}));
     }
   }
 }

@@ -56,6 +56,8 @@ class Telemetry {
 
   // The rest are for gateways. Asks for new summaries, unless it has done so within about kRefreshInterval.
   void request_summaries(Instant now);
+  // The summaries of the next seconds have their `versions`.
+  void request_versions(Instant now);
   NodeSummaries get_summaries(Instant now) const;
   // False while summaries may be missing only because requests began recently.
   bool is_settled(Instant now) const;
@@ -73,7 +75,8 @@ class Telemetry {
   bool has_answered_since(const std::string& name, Instant time) const;
   bool request_direct_summaries(Instant now);
   void request_region_summaries(Instant now);
-  void request_gateway_summaries();
+  void request_gateway_summaries(Instant now);
+  uint16_t get_version_ms(Instant now) const;
   void request_relayed_summaries(Instant now, Instant previous_request_time);
   void store_part(Instant now, const NodeConfig& sender, SummaryPart part);
   void send_parts(const std::string& peer, const std::vector<SummaryPart>& parts) const;
@@ -92,6 +95,7 @@ class Telemetry {
   std::map<std::string, size_t> collector_indexes_;     // By region: the gateway that is asked for the whole region.
   std::map<std::string, Instant> relay_request_times_;  // By the region that did not answer.
 
+  Instant version_end_time_ = kLongAgo;  // Until then, summaries have their `versions`.
   Instant region_request_time_ = kLongAgo;
   std::set<std::string> waiting_gateways_;
 };

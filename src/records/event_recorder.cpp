@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kOverdueTime = kHeartbeatInterval + 500ms;
 // An open record that is older has had no writer, so nothing is known of the time since.
 constexpr Duration kMaxInheritanceAge = kMaxCheckpointInterval + 15s;
+// For a handshake, a keyframe, and the report that closes the gap.
+constexpr Duration kEdgeRecoveryTime = 5s;
 
 }  // namespace
 
@@ -219,8 +221,15 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     ++edges[record->node].failing_count;
     edges[record->node].failing_clients.insert(series.client);
   }
+  if (edges.empty()) return;
+  // The gaps of an edge's outage go on for the delay and the recovery after its return.
+  std::set<std::string> returned_edges;
+  const Duration delay = activity_record_.value().silence;
+  for (const Record& event : ledger_.select_events(time.wall_time - delay - kEdgeRecoveryTime)) {
+    if (event.event == EventKind::kNodeUnreachable) returned_edges.insert(event.subject);
+  }
   std::erase_if(edges, [&](const auto& entry) {
-    return entry.second.failing_clients.size() < 2 &&
+    return (entry.second.failing_clients.size() < 2 || returned_edges.contains(std::string(entry.first))) &&
            !direct_silences_.find_loss_start(time.now, std::string(entry.first));
   });
   if (edges.empty()) return;

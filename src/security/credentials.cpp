@@ -6,6 +6,7 @@
 #include "security/certificate.h"
 #include "security/protocol_version.h"
 #include "security/revocation_list.h"
+#include "security/software_version.h"
 
 namespace feedrelay {
 namespace {
@@ -47,6 +48,7 @@ TlsContextPointer create_tls_context(X509& trust_anchor, X509& certificate, EVP_
   FEEDRELAY_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   FEEDRELAY_CHECK(SSL_CTX_set_alpn_protos(context, get_alpn_bytes(), kAlpnList.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  register_version_extension(context);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);

@@ -70,6 +70,40 @@ TEST_F(VersionTest, AnAcceptorClosesTheConnectionOfEachOlderVersion) {
   EXPECT_EQ(server.get_counters().failed_handshakes, kProtocolVersion - 1);
   EXPECT_EQ(dial_with_version(kProtocolVersion), std::nullopt);
   EXPECT_EQ(server.accepted.size(), 1);
+  EXPECT_EQ(server.get_counters().refusal_times.size(), kProtocolVersion - 1);
+}
+
+TEST_F(VersionTest, BothEndsLearnThePeersReleaseAndTheCommonCapabilities) {
+  TlsSession dialler(client.credentials, ConnectionId{3}, {}, {"1.0", 0b011});
+  TlsSession acceptor(server.credentials, ConnectionId{2}, {}, {"1.1", 0b110});
+  const Buffer server_hello = acceptor.process_flight(dialler.process_flight({}).output).output;
+  ASSERT_EQ(acceptor.process_flight(dialler.process_flight(server_hello).output).status, TlsSession::Status::kComplete);
+  EXPECT_EQ(dialler.export_result(1).value().peer_version, (SoftwareVersion{"1.1", 0b010}));
+  EXPECT_EQ(acceptor.export_result(1).value().peer_version, (SoftwareVersion{"1.0", 0b010}));
+}
+
+TEST_F(VersionTest, AnAcceptorCountsAClientsVersionWhileItIsConnected) {
+  client.restart();
+  const PeerVersion expected{client.credentials.get_identity().name, false, kProtocolVersion,
+                             get_own_version().release};
+  for (int round = 0; round < 2; ++round) {  // The second handshake is a resumed one.
+    const RecordingHandler& dialler = client.dial(server);
+    network.run_for(1s);
+    EXPECT_EQ(server.get_counters().client_connections, (std::map<PeerVersion, uint32_t>{{expected, 1}}));
+    dialler.connection->close();
+    network.run_for(1s);
+    EXPECT_TRUE(server.get_counters().client_connections.empty());
+  }
+}
+
+TEST(AppendedFields, AMessageOfAnEarlierOrALaterReleaseIsDecoded) {
+  Buffer message = encode_message(SoftwareVersion{"1.0", 5});
+  message.push_back(42);
+  EXPECT_EQ(decode_message<SoftwareVersion>(message), (SoftwareVersion{"1.0", 5}));
+  message.resize(message.size() - 2);
+  EXPECT_EQ(decode_message<SoftwareVersion>(message), (SoftwareVersion{"1.0", 0}));
+  message.push_back(0x80);
+  EXPECT_EQ(decode_message<SoftwareVersion>(message), std::nullopt);
 }
 
 TEST_F(VersionTest, ADiallerRefusesAnAcceptorOfThePreviousVersion) {

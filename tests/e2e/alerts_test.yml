@@ -123,3 +123,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="FeedrelayLinkDown"}', value: 1 }
           - { labels: '{alertname="FeedrelayRegionNearlyFull"}', value: 1 }
+
+  - name: subscriptions of an unknown state raise an alert, and do not count as affected
+    interval: 15s
+    input_series:
+      - { series: feedrelay_network_unknown_subscriptions, values: 3x20 }
+      - { series: feedrelay_network_indeterminate_subscriptions, values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="FeedrelayRegionUnknown"}', value: 1 }
+          - { labels: '{alertname="FeedrelaySilentSubscriptions"}', value: 1 }

@@ -158,6 +158,31 @@ def test_the_feed_filter_is_a_few_key_presses_from_the_top(browser, network):
     assert len(read_texts(browser, ".feed")) == 4
 
 
+def test_the_headline_names_a_feed_that_is_off_air_while_subscriptions_wait(browser, network):
+    view = create_large_view()
+    view["feeds"][3].update(state="off_air", waiting_subscriptions=2, publisher_heard_at="2027-06-11T18:00:00.000Z")
+    show_view(browser, network, view)
+    assert read_texts(browser, "#headline") == ["feed-3 is off air"]
+    assert "no publisher since 18:00:00" in read_texts(browser, ".feed")[3]
+
+
+def test_the_list_of_gaps_has_pages(browser, network):
+    network.start_nodes("gateway-east")
+    open_dashboard(browser, network)
+    gap = {"start": "2027-06-11T18:00:00.000Z", "feed": "feed-0", "cause": "host", "edge": "edge-1", "detail": ""}
+    script = """const [view, gap] = arguments;
+        window.fetch = async (url) => {
+            const offset = new URLSearchParams(url.split("?")[1]).get("gap_offset");
+            const report = {clients: [], events: [], event_count: 0, gap_count: 450};
+            return Response.json(url === "network" ? view : {...report, gaps: [{...gap, client: `from-${offset}`}]});
+        }"""
+    browser.execute_script(script, create_large_view(), gap)
+    for offset in [0, 200, 400]:
+        wait_until(lambda: [row[1] for row in read_rows(browser, "#gaps")] == [f"from-{offset}"], "the page is shown")
+        browser.find_element(By.CSS_SELECTOR, "#gaps [data-step='1']").click()
+    assert "401–450 of 450" in read_texts(browser, "#gaps .pager")[0]
+
+
 def test_the_node_table_has_pages(browser, network):
     show_view(browser, network, create_large_view())
     first_names = read_texts(browser, "#nodes td:first-child")

@@ -83,6 +83,23 @@ def test_status_shows_the_whole_network_from_any_gateway(network, live_feed):
     assert {region["name"]: region["state"] for region in view["regions"]} == {"east": "unknown", "west": "reachable"}
 
 
+def test_status_lists_the_versions_of_all_nodes_and_clients(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    release = run_feedrelay("--version").stdout.split()[1]
+    text = run_feedrelay("status", "--config", network.config_path, "--versions").stdout
+    assert set(re.findall(rf"^(\S+) .*{release} +4 +connected$", text, re.M)) == {
+        *network.get_nodes(),
+        "holder",
+        "venue",
+    }
+    network.stop_process("edge-2")
+    arguments = ["--config", network.config_path, "--versions", "--json"]
+    wait_until(lambda: run_status(*arguments).returncode == 1, "the edge is missed")
+    nodes = json.loads(run_status(*arguments).stdout)["nodes"]
+    assert [(node["name"], node["release"]) for node in nodes if node["state"] == "unreachable"] == [("edge-2", None)]
+
+
 def test_the_status_of_the_network_fails_if_another_role_has_the_gateways_address(network):
     network.start_nodes("edge-1")
     path = network.directory / "other-host.toml"

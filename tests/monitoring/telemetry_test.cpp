@@ -10,6 +10,7 @@
 #include "connection/connection.h"
 #include "monitoring/network_view.h"
 #include "monitoring/status_text.h"
+#include "monitoring/version_view.h"
 
 namespace feedrelay {
 namespace {
@@ -183,6 +184,25 @@ TEST_F(TelemetryTest, LoadThatHasMovedFromADeadNodeCountsOnce) {
         EXPECT_EQ(get_view()["regions"][index][key], regions[index][key]) << second << key;
     }
   }
+}
+
+TEST_F(TelemetryTest, VersionsTravelOnlyForSomeSecondsAfterARequest) {
+  summaries_["edge:c:7"].versions = {{"edge:c:7", true, 4, "1.0"}, {"tv", false, 4, "1.1"}};
+  summaries_["gateway:b:0"].versions = {{"tv", false, 3}, {"edge:b:0", true, 3}};
+  cut_regions_ = {"a", "c"};
+  const auto create_view = [&] { return create_version_view(*config_, get_viewer().get_summaries(now_)); };
+  run_seconds(3);
+  EXPECT_TRUE(create_view()["clients"].empty());
+  for (int second = 0; second < 3; ++second) {
+    get_viewer().request_versions(now_);
+    run_seconds(1);
+  }
+  const std::string text = format_version_status(create_view());
+  for (const char* row : {"edge:c:7 +edge +1.0 +4 +connected", "edge:b:0 +edge +- +3 +refused", "tv +- +3 +refused",
+                          "tv +1.1 +4 +connected"})
+    EXPECT_THAT(text, testing::ContainsRegex(row));
+  run_seconds(8);
+  EXPECT_TRUE(create_view()["clients"].empty());
 }
 
 TEST_F(TelemetryTest, LossDoesNotMakeNodesLookDead) {

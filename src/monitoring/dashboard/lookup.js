@@ -7,6 +7,8 @@ const REFRESH_INTERVAL_MS = 3000;
 const DEFAULT_PERIOD_SECONDS = "900";
 // As the gateway answers.
 const PAGE_SIZE = 200;
+// Running totals of other regions arrive once a minute.
+const MAX_RECORD_LAG_MS = 70_000;
 const MAX_MATCH_COUNT = 40;
 
 const form = document.getElementById("lookup-form");
@@ -47,6 +49,7 @@ function createDeliveryRow(client, totals) {
     widgets.formatCount(totals.released_bytes),
     widgets.formatCount(totals.gaps),
     widgets.formatCount(totals.gap_packets),
+    widgets.formatDuration(totals.unknown_seconds || null),
     widgets.formatPercent(totals.availability, 4),
   ]);
 }
@@ -69,6 +72,12 @@ function createEventRow({ start, end, detail }) {
   return widgets.createRow([widgets.formatTime(start), end ? widgets.formatTime(end) : "ongoing", detail]);
 }
 
+function createIncompletenessWarning({ complete_until: time, to }) {
+  if (Date.parse(to) - Date.parse(time) < MAX_RECORD_LAG_MS) return "";
+  const text = time ? `after ${widgets.formatTime(time)}` : "of this period";
+  return createElement("p", { class: "toned warning" }, `This gateway may lack records ${text}.`);
+}
+
 function renderReport(report, isFiltered) {
   const formatTitle = (title, count) => `${title} (${widgets.formatCount(count)})`;
   gapPager.limitOffset(report.gap_count);
@@ -76,9 +85,11 @@ function renderReport(report, isFiltered) {
   const deliveryRows = report.clients.flatMap(({ client, feeds = [] }) =>
     feeds.map((totals) => createDeliveryRow(client, totals)),
   );
-  const deliveryTitles = ["Rights-holder", "Feed", "Edges", "On air", "Bytes", "Gaps", "Gap packets", "Availability"];
+  const totalTitles = ["On air", "Bytes", "Gaps", "Gap packets", "Unknown", "Availability"];
+  const deliveryTitles = ["Rights-holder", "Feed", "Edges", ...totalTitles];
   render(
     "delivery",
+    createIncompletenessWarning(report),
     isFiltered ? createSection("Delivery", deliveryTitles, deliveryRows, "No subscription matches these names.") : "",
   );
   render(
