@@ -25,6 +25,8 @@ constexpr int kShortHoleWaitCount = 1;
 // Longer than the other two replicas take to save a packet, and the publisher to say so. Whichever archive is this far
 // ahead of another then takes over a part of its work.
 constexpr Duration kThirdCopyDelay = 1500ms;
+// Longer than a publisher's first offers take, which can prove that its packets are later than a deletion.
+constexpr Duration kWithheldAlarmDelay = 3s;
 
 bool is_trial_network(const NetworkConfig& config) {
   return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {
@@ -40,12 +42,8 @@ class Archive::State {
       : endpoint(environment,
                  [this](Instant now, Connection& connection) { return accept_connection(now, connection); }),
         embargo(*disk),
-        store(
-            std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed,
-            [this](const StreamKey& stream) { return get_write_priority(stream); },
-            ArchiveClock{hash_text(environment.credentials.get_identity().name),
-                         options.monotonic_clock_id != 0 ? options.monotonic_clock_id : environment.seed | 1,
-                         [this](Instant now) { return environment_.get_wall_time(now); }, options.read_clock_lead}),
+        store(std::move(disk), options.segment_bytes, environment.seed, options.max_epochs_per_feed,
+              [this](const StreamKey& stream) { return get_write_priority(stream); }),
         environment_(environment),
         name_(environment.credentials.get_identity().name),
         options_(std::move(options)),
@@ -221,6 +219,9 @@ class Archive::State {
       if (peer.is_lost) lost_peers += (lost_peers.empty() ? "unreachable: " : ", ") + peer.name;
     }
     alarms_.set_alarm(now, "peer_lost", lost_peers);
+    const std::string withheld = describe_withheld_packets();
+    if (withheld.empty()) unwithheld_time_ = now;
+    alarms_.set_alarm(now, "deletion_pending", now - unwithheld_time_ < kWithheldAlarmDelay ? "" : withheld);
     alarms_.set_alarm(now, "too_many_epochs", describe_epoch_excess());
     alarms_.set_alarm(now, "quota_exceeded", ledger_.quotas.describe_excess(now));
     const std::vector<std::string> names = replicas_->find_peers_on_disk(disk_ids_);
@@ -229,6 +230,18 @@ class Archive::State {
                           ? ""
                           : fmt::format("--data-dir is on the same disk as that of {}, so they count as one copy",
                                         fmt::join(names, ", ")));
+  }
+
+  std::string describe_withheld_packets() {
+    const std::map<std::string, uint64_t> counts = store.count_withheld_packets();
+    if (counts.empty()) return {};
+    std::vector<std::string> parts;
+    parts.reserve(counts.size());
+    for (const auto& [feed, count] : counts) parts.push_back(fmt::format("{} packets of feed {}", count, feed));
+    return fmt::format(
+        "{} arrived after the deletion of their times, and are withheld; erase them with `feedrelay delete --resume`, "
+        "or serve them with --release",
+        fmt::join(parts, ", "));
   }
 
   // The alarm comes at nine tenths of the limit, while new epochs are still recorded.
@@ -261,6 +274,7 @@ class Archive::State {
   uint64_t dropped_live_count_ = 0;
   uint64_t damaged_count_ = 0;
   Instant damage_time_ = kLongAgo;
+  Instant unwithheld_time_ = environment_.start_time;  // When it last withheld no packet.
 };
 
 Archive::Archive(const Environment& environment, std::shared_ptr<const NetworkConfig> config, ArchiveOptions options,

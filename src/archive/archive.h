@@ -25,8 +25,6 @@ struct ArchiveOptions {
   size_t max_epochs_per_feed = 32768;
   // From read_disk_ids, or empty. Archives with a common disk count as one copy, unless all addresses are loopback.
   DiskIds disk_ids;
-  uint64_t monotonic_clock_id = 0;  // From read_monotonic_clock_id. Zero if unknown.
-  std::function<Duration()> read_clock_lead = [] { return Duration{}; };  // As in PublicationState.
 };
 
 // The node on the bulk addresses of the archive that the credentials name. Its host also runs a Relay with the same

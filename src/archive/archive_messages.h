@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "archive/clock_corrections.h"
 #include "archive/deletion_order.h"
 #include "archive/epoch_marks.h"
 #include "base/air_time.h"
@@ -87,10 +86,12 @@ struct SaveOffer {
   Duration save_lag{};
   std::vector<OfferedEpoch> epochs;  // The current one first.
   std::optional<UnairedInput> unaired_input{};
+  // The receiver's monotonic clock had passed it at `send_time`: the last report's send time, plus the time since.
+  std::optional<Instant> archive_time{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(send_time, feed, save_lag, epochs, unaired_input);
+    visit(send_time, feed, save_lag, epochs, unaired_input, archive_time);
   }
 };
 
@@ -123,10 +124,26 @@ struct SaveReport {
   Sequence received_end = 0;   // The first epoch's unsaved packets below it are synced, or queued for writing.
   WallTime wall_time;          // The archive's clock.
   bool has_live_path = false;  // It has delivered a packet of the first epoch lately.
+  Instant send_time;           // The archive's monotonic clock.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, offer_time, disk_ids, is_writable, role, epochs, received_end, wall_time, has_live_path);
+    visit(serial, offer_time, disk_ids, is_writable, role, epochs, received_end, wall_time, has_live_path, send_time);
+  }
+};
+
+// What the archives have found out about one order's hold and one stream.
+struct HoldBounds {
+  OrderId order_id{};
+  RangeSet exempt_packets;
+  // The packets before the first timestamp were stamped before the order, and those from the second on after it.
+  WallTime earlier_end;
+  WallTime later_begin{kNever.time_since_epoch()};
+
+  bool operator==(const HoldBounds&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(order_id, exempt_packets, earlier_end, later_begin);
   }
 };
 
@@ -139,9 +156,17 @@ struct StreamKnowledge {
   RangeSet known;  // Packets that some archive holds or has held.
   RangeSet deleted;
   AirTime air_time;
-  std::optional<EpochMarks> marks;  // Not set for a recording of version 0.2.0 or earlier.
+  std::optional<EpochMarks> marks;      // Not set for a recording of version 0.2.0 or earlier.
+  std::vector<HoldBounds> hold_bounds;  // By order ID.
 
   void merge(const StreamKnowledge& other) {
+    for (const HoldBounds& bounds : other.hold_bounds) {
+      auto own = std::ranges::lower_bound(hold_bounds, bounds.order_id, {}, &HoldBounds::order_id);
+      if (own == hold_bounds.end() || own->order_id != bounds.order_id) own = hold_bounds.insert(own, bounds);
+      own->exempt_packets.add(bounds.exempt_packets);
+      own->earlier_end = std::max(own->earlier_end, bounds.earlier_end);
+      own->later_begin = std::min(own->later_begin, bounds.later_begin);
+    }
     if (!epoch_start) epoch_start = other.epoch_start;
     first_timestamp = std::min(first_timestamp, other.first_timestamp);
     last_timestamp = std::max(last_timestamp, other.last_timestamp);
@@ -159,7 +184,7 @@ struct StreamKnowledge {
   bool operator==(const StreamKnowledge&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch_start, first_timestamp, last_timestamp, known, deleted, air_time, marks);
+    visit(epoch_start, first_timestamp, last_timestamp, known, deleted, air_time, marks, hold_bounds);
   }
 };
 
@@ -207,11 +232,10 @@ struct InventoryReply {
   EmbargoState embargo;
   bool is_partial = false;  // The sender has later changes, for the next request.
   bool is_draining = false;
-  std::vector<ClockCorrection> clock_corrections;  // All of them, if one has changed after known_version.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining, clock_corrections);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining);
   }
 };
 
@@ -223,11 +247,13 @@ struct ListRequest {
   std::optional<WallTime> from;
   std::optional<WallTime> to;
   bool needs_keyframe = false;
-  bool needs_orders = false;
+  bool needs_orders = false;  // Only with `operator_signature`.
+  // The authority's, of encode_operator_statement. The channel then gets withheld packets like any others.
+  std::optional<Signature> operator_signature;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, needs_times, from, to, needs_keyframe, needs_orders);
+    visit(feed, needs_times, from, to, needs_keyframe, needs_orders, operator_signature);
   }
 };
 
@@ -257,6 +283,18 @@ struct PacketTime {
   }
 };
 
+// What one hold withholds of a stream.
+struct WithheldPackets {
+  OrderId order_id{};
+  RangeSet packets;
+  RangeSet side_packets;  // Those of them that are outside the epoch's part of the feed.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(order_id, packets, side_packets);
+  }
+};
+
 struct ListedStream {
   StreamSummary summary;
   std::optional<Duration> save_lag;  // Set while the stream is being recorded.
@@ -269,10 +307,16 @@ struct ListedStream {
   std::optional<PacketTime> last_held;
   // The packets on both sides of each hole in `held`, and its ends. Each time is exact, or else further from the hole.
   std::vector<PacketTime> range_borders;
+  // Saved, and not served until an operator resolves a deletion's hold. They are not among `summary.held`.
+  RangeSet withheld;
+  // These two are only for an operator, whose `withheld` is empty.
+  std::vector<WithheldPackets> holds;
+  bool has_recent_offer = false;  // The marks are of an offer that was sent after this channel was opened.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held, range_borders);
+    visit(summary, save_lag, starts_before_grant, from, to, keyframe, first_held, last_held, range_borders, withheld,
+          holds, has_recent_offer);
   }
 };
 
@@ -298,10 +342,11 @@ struct ListReply {
 struct DeleteRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType + 9;
   std::vector<DeletionOrder> orders;
+  std::vector<DeletionOrder> earlier_orders;  // Of earlier commands, which too few archives have synced.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(orders);
+    visit(orders, earlier_orders);
   }
 };
 

@@ -1,7 +1,6 @@
 #include "archive/archive_session.h"
 
 #include "archive/time_search.h"
-#include "base/random.h"
 
 namespace feedrelay {
 namespace {
@@ -15,6 +14,7 @@ constexpr size_t kMaxStreamsPerListReply = 2048;
 constexpr size_t kMaxMessageBytesFromClient = size_t{2} << 20;
 // Each report makes the publisher ask the other archives for confirmation. Below the interval of its offers.
 constexpr Duration kMinReportInterval = 160ms;
+constexpr const char* kUnsignedDeletionReason = "the deletion is not signed by this network's authority";
 
 void hide_earlier_times(WallTime not_before, ListedStream& listed) {
   const auto hide_time = [&](WallTime& time) {
@@ -31,17 +31,12 @@ bool is_wholly_deleted(const StreamKnowledge& knowledge) {
          (!knowledge.marks || knowledge.marks->is_settled());
 }
 
-std::vector<ClockLead> measure_offered_leads(Instant now, const Environment& environment, const OfferedEpoch& epoch) {
-  if (!epoch.clock_time) return {};
-  return {measure_clock_lead(hash_text(environment.credentials.get_identity().name), *epoch.clock_time,
-                             environment.get_wall_time(now))};
-}
-
 }  // namespace
 
 ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionContext& context)
     : context_(context),
       peer_(connection.get_peer()),
+      start_time_(now),
       channel_(now, connection),
       source_(context.store, context.ledger, peer_.grant.not_before),
       verifier_(context.store.get_log()) {
@@ -75,6 +70,7 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
     if (check_grant(peer_.grant.publish_feeds, offer->feed, "publish")) process_offer(now, std::move(*offer));
   } else if (const auto list = decode_message<ListRequest>(message)) {
     const bool lists_granted_feeds = list->feed.empty() && !peer_.grant.replay_feeds.empty();
+    if (list->operator_signature && !check_operator(*list->operator_signature)) return;
     if (lists_granted_feeds || check_grant(peer_.grant.replay_feeds, list->feed, "replay")) start_listing(now, *list);
   } else if (const auto inventory = decode_message<InventoryRequest>(message)) {
     if (check_archive()) send_inventory(now, *inventory);
@@ -84,22 +80,39 @@ void ArchiveSession::process_message(Instant now, Bytes message) {
 }
 
 void ArchiveSession::process_deletion(const DeleteRequest& request) {
-  for (const DeletionOrder& order : request.orders) {
-    // A peer can cause only one failed signature check per handshake.
-    has_sent_invalid_order_ =
-        has_sent_invalid_order_ || !context_.store.add_order(order, context_.environment.credentials);
-    if (has_sent_invalid_order_) return send_refusal("the deletion is not signed by this network's authority");
+  for (const bool is_new : {false, true}) {
+    for (const DeletionOrder& order : is_new ? request.orders : request.earlier_orders) {
+      has_sent_invalid_signature_ =
+          has_sent_invalid_signature_ ||
+          !context_.store.add_order(order, context_.environment.credentials, is_new && is_operator_);
+      if (has_sent_invalid_signature_) return send_refusal(kUnsignedDeletionReason);
+    }
   }
   is_deleting_ = true;
 }
 
-// A client gets no packet from before its rights, none before its slot, and none that is about to be deleted.
+// A client gets no packet from before its rights, none before its slot, and none that a deletion withholds.
 FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& stream) const {
   if (is_peer_an_archive()) return {};
   if (context_.embargo.is_awaiting_peer(now) && !context_.replicas.has_compared()) return {.withheld_begin = 0};
-  return {.not_before = peer_.grant.not_before,
-          .withheld_begin = context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now)),
-          .deletion_rules = context_.store.find_deletion_rules(stream)};
+  FetchLimits limits{.not_before = peer_.grant.not_before,
+                     .withheld_begin = context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now))};
+  if (is_operator_) return limits;
+  const DeletionHolds& holds = context_.store.get_holds();
+  limits.omitted = holds.get_withheld(stream);
+  if (const RangeSet undecided = holds.get_undecided(stream); !undecided.is_empty())
+    limits.withheld_begin = std::min(limits.withheld_begin, undecided.get_bounds().begin);
+  return limits;
+}
+
+bool ArchiveSession::check_operator(const Signature& signature) {
+  if (!is_operator_ && !has_sent_invalid_signature_) {
+    is_operator_ =
+        context_.environment.credentials.verify_authority_signature(encode_operator_statement(peer_.serial), signature);
+    has_sent_invalid_signature_ = !is_operator_;
+  }
+  if (!is_operator_) send_refusal(kUnsignedDeletionReason);
+  return is_operator_;
 }
 
 bool ArchiveSession::is_peer_an_archive() const {
@@ -146,12 +159,9 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
   if (!offer.epochs.empty()) source_.set_live_stream({offer.feed, offer.epochs.front().epoch});
   for (OfferedEpoch& epoch : offer.epochs) {
     const StreamKey stream{offer.feed, epoch.epoch};
-    if (epoch.marks) {
-      epoch.marks->offered_leads = measure_offered_leads(now, context_.environment, epoch);
-      epoch.marks->live_leads.clear();
-    }
     merge_offered_knowledge(stream, epoch);
-    if (epoch.clock_time) context_.store.note_epoch_clock(stream, *epoch.clock_time);
+    if (epoch.marks && offer.archive_time)
+      context_.store.note_offer(stream, std::clamp(*offer.archive_time, start_time_, now), epoch.clock_time);
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
@@ -202,7 +212,7 @@ void ArchiveSession::send_report(Instant now) {
         context_.recorder != nullptr && context_.recorder->is_receiving({offer_->feed, offer_->epochs.front().epoch});
   }
   report_.wall_time = context_.environment.get_wall_time(now);
-  report_time_ = now;
+  report_.send_time = report_time_ = now;
   channel_.send(report_);
   const auto has_refused_packets = [&](const OfferedEpoch& offered) {
     return offered.first_unsaved < source_.get_refused_end({offer_->feed, offered.epoch});
@@ -239,17 +249,19 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
         request.from && context_.store.get_knowledge(stream).get_last_published_time() >= *request.from;
     return true;
   });
-  if (request.needs_orders) add_orders(request, reply);
+  if (request.needs_orders && is_operator_) add_orders(request, reply);
   reply.part_count = std::max<size_t>((streams.size() + kMaxStreamsPerListReply - 1) / kMaxStreamsPerListReply, 1);
   listing_ = std::make_shared<PendingListing>(PendingListing{std::move(reply), streams.size()});
   for (const NodeConfig& node : context_.config->nodes) {
     if (node.role == Role::kArchive) listing_->reply.archive_names.push_back(node.name);
   }
   const auto add_stream = [listing = listing_](ListedStream stream) {
+    stream.summary.held.remove(stream.withheld);
     listing->reply.streams.push_back(std::move(stream));
   };
   for (const StreamKey& stream : streams) {
     ListedStream listed{context_.store.summarize_stream(stream), context_.find_save_lag(stream)};
+    add_deletion_state(listed);
     // A listing of all feeds has every epoch that was ever deleted, and needs only that fact.
     if (request.feed.empty() && is_wholly_deleted(listed.summary.knowledge)) {
       add_stream({.summary = {stream, {.deleted = listed.summary.knowledge.deleted}}});
@@ -263,6 +275,22 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
     } else {
       add_stream(std::move(listed));
     }
+  }
+}
+
+// An operator's end stays out of the inventories, whose marks only grow, because the publisher's return voids it.
+void ArchiveSession::add_deletion_state(ListedStream& listed) const {
+  ArchiveStore& store = context_.store;
+  const StreamKey& stream = listed.summary.stream;
+  StreamKnowledge& knowledge = listed.summary.knowledge;
+  if (!listed.save_lag && store.has_operator_end(stream))
+    knowledge.marks->merge({.has_ended = true, .first_unsaved = kEndOfSequences});
+  knowledge.hold_bounds.clear();
+  if (is_operator_) {
+    listed.holds = store.get_holds().list_withheld(stream);
+    listed.has_recent_offer = store.get_offer_time(stream) > start_time_;
+  } else {
+    listed.withheld = store.get_holds().get_withheld(stream);
   }
 }
 
@@ -295,7 +323,7 @@ void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request
   channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
                                store.list_orders(request.known_version, version), context_.disk_ids,
                                store.is_writable(now), context_.embargo.get_state(now), version < store.get_version(),
-                               context_.replicas.is_draining(), store.list_clock_corrections(request.known_version)});
+                               context_.replicas.is_draining()});
 }
 
 }  // namespace feedrelay

@@ -46,8 +46,9 @@ class ArchiveSession {
 
   void process_message(Instant now, Bytes message);
   bool is_peer_an_archive() const;
-  // These two send a refusal if they return false.
+  // These three send a refusal if they return false.
   bool check_archive();
+  bool check_operator(const Signature& signature);
   bool check_grant(const std::vector<std::string>& patterns, const std::string& feed, std::string_view action);
   void send_refusal(std::string reason);
   void process_offer(Instant now, SaveOffer offer);
@@ -56,6 +57,7 @@ class ArchiveSession {
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;
   void start_listing(Instant now, const ListRequest& request);
+  void add_deletion_state(ListedStream& listed) const;
   void send_listing_part();
   void add_orders(const ListRequest& request, ListReply& reply) const;
   void send_inventory(Instant now, const InventoryRequest& request);
@@ -63,6 +65,7 @@ class ArchiveSession {
 
   SessionContext& context_;
   const Identity peer_;
+  const Instant start_time_;
   BulkChannel channel_;
   FetchServer server_;
   BackfillSource source_;
@@ -74,7 +77,8 @@ class ArchiveSession {
   uint64_t reported_version_ = 0;
   std::shared_ptr<PendingListing> listing_;  // Shared with its reads.
   bool is_deleting_ = false;
-  bool has_sent_invalid_order_ = false;
+  bool is_operator_ = false;
+  bool has_sent_invalid_signature_ = false;  // A peer can cause only one failed check per handshake.
 };
 
 }  // namespace feedrelay

@@ -34,7 +34,7 @@ bool is_same_extent(const EpochMarks& marks, const EpochMarks& other) {
 }  // namespace
 
 ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-                           size_t max_epochs_per_feed, WritePolicy write_policy, std::optional<ArchiveClock> clock)
+                           size_t max_epochs_per_feed, WritePolicy write_policy)
     : disk_(std::move(disk)),
       log_(*disk_,
            {.segment_bytes = segment_bytes,
@@ -42,8 +42,6 @@ ArchiveStore::ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, u
             .max_pending_bytes = kMaxPendingBytes,
             .write_policy = std::move(write_policy)},
            seed),
-      clock_(std::move(clock)),
-      scoped_deletions_(log_, std::bind_front(&ArchiveStore::add_derived_deletion, this)),
       max_epochs_per_feed_(max_epochs_per_feed) {
   start_manifest_load();
 }
@@ -80,13 +78,12 @@ void ArchiveStore::adopt_manifest(const LoadedManifest& loaded) {
   for (const Deletion& deletion : manifest_.unsigned_deletions) delete_packets(deletion.stream, deletion.ranges);
   for (const DeletionOrder& order : loaded.manifest->orders) apply_order(order);
   synced_order_count_ = manifest_.orders.size();
-  clock_corrections_.restore_state(loaded.manifest->clock_corrections);
-  clock_corrections_version_ = ++version_;
-  for (const auto& [stream, span] : loaded.manifest->derived_deletions) add_derived_deletion(stream, span);
+  manifest_.derived_deletions = loaded.manifest->derived_deletions;
+  for (const auto& [stream, span] : manifest_.derived_deletions) erase_span(stream, span);
   for (const auto& [stream, air_time] : loaded.manifest->air_times) {
     StreamState& state = find_or_add_stream(stream);
     state.synced_air_time = state.knowledge.air_time = air_time;
-    index_cut(stream);
+    index_succession(stream);
   }
   for (const Deletion& claim : loaded.manifest->claimed_deletions)
     find_or_add_stream(claim.stream).claimed_deleted = claim.ranges;
@@ -95,7 +92,13 @@ void ArchiveStore::adopt_manifest(const LoadedManifest& loaded) {
     state.knowledge.merge({.marks = marks});
     state.synced_marks = marks;
     state.version = ++version_;
+    index_succession(stream);
   }
+  for (const auto& [stream, hold_bounds] : loaded.manifest->hold_bounds)
+    merge_knowledge(stream, {.hold_bounds = hold_bounds});
+  if (!loaded.has_applied_scopes) return;
+  for (const auto& [stream, index] : log_.get_index().get_streams())
+    merge_knowledge(stream, {.hold_bounds = holds_.exempt_stored_packets(stream)});
 }
 
 void ArchiveStore::run_completions(Instant now) {
@@ -103,51 +106,52 @@ void ArchiveStore::run_completions(Instant now) {
   disk_->run_completions(now);
   if (!is_open_) return;
   for (const StreamKey& stream : log_.take_changed_streams()) note_held_packets(stream);
-  check_scoped_deletions();
 }
 
-void ArchiveStore::check_scoped_deletions() {
-  if (clock_ && clock_corrections_.follow_clock(now_, *clock_)) {
-    raise_offered_leads();
-    note_clock_corrections();
-  }
+const DeletionHolds& ArchiveStore::get_holds() {
   for (const StreamKey& stream : std::exchange(unchecked_streams_, {}))
-    scoped_deletions_.check_stream(stream, get_knowledge(stream), clock_corrections_);
+    holds_.check_stream(stream, get_knowledge(stream), find_segment(stream));
+  return holds_;
 }
 
-void ArchiveStore::merge_clock_corrections(const std::vector<ClockCorrection>& corrections) {
-  if (clock_corrections_.merge_corrections(corrections)) note_clock_corrections();
-}
-
-std::vector<ClockCorrection> ArchiveStore::list_clock_corrections(uint64_t known_version) const {
-  if (clock_corrections_version_ <= known_version) return {};
-  return clock_corrections_.get_state().corrections;
-}
-
-void ArchiveStore::note_epoch_clock(const StreamKey& stream, WallTime time) {
-  if (const auto found = streams_.find(stream); found != streams_.end())
-    found->second.clock_offset = time.time_since_epoch() - now_.time_since_epoch();
-}
-
-// A corrected reading needs the lead over the corrected clock, which no offer gives after a reboot of the publisher.
-void ArchiveStore::raise_offered_leads() {
-  const WallTime wall_time = clock_->get_wall_time(now_);
-  for (auto& [stream, state] : streams_) {
-    if (!state.clock_offset || !state.knowledge.marks) continue;
-    const WallTime epoch_time{now_.time_since_epoch() + *state.clock_offset};
-    const ClockLead current = measure_clock_lead(clock_->node_id, epoch_time, wall_time);
-    for (ClockLead& lead : state.knowledge.marks->offered_leads) {
-      if (lead.node_id != current.node_id || lead.maximum >= current.maximum) continue;
-      lead.maximum = current.maximum;
-      state.version = ++version_;
-    }
+std::map<std::string, uint64_t> ArchiveStore::count_withheld_packets() {
+  std::map<std::string, uint64_t> counts;
+  for (const StreamKey& stream : get_holds().list_streams()) {
+    const RangeSet withheld = holds_.get_withheld(stream);
+    if (!withheld.is_empty()) counts[stream.feed] += withheld.count_members();
   }
+  return counts;
 }
 
-void ArchiveStore::note_clock_corrections() {
-  clock_corrections_version_ = ++version_;
-  manifest_write_time_ = kLongAgo;
-  for (const auto& [stream, state] : streams_) unchecked_streams_.insert(stream);
+void ArchiveStore::note_offer(const StreamKey& stream, Instant time, std::optional<WallTime> clock_time) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return;
+  found->second.offer_time = time;
+  if (!clock_time) return;
+  found->second.clock_sample = {*clock_time, time, now_};
+  update_hold_bounds(stream);
+}
+
+void ArchiveStore::update_hold_bounds(const StreamKey& stream) {
+  const StreamState& state = get_state(stream);
+  if (!state.clock_sample) return;
+  std::vector<HoldBounds> hold_bounds = holds_.derive_bounds(stream, state.knowledge, *state.clock_sample);
+  if (!hold_bounds.empty()) merge_knowledge(stream, {.hold_bounds = std::move(hold_bounds)});
+}
+
+bool ArchiveStore::has_operator_end(const StreamKey& stream) const {
+  const StreamState& state = get_state(stream);
+  return state.knowledge.marks &&
+         state.operator_end >= std::max(state.knowledge.marks->published_end, state.knowledge.known.get_bounds().end);
+}
+
+// The packets of `stream` that are part of the feed, as far as this archive knows.
+SequenceRange ArchiveStore::find_segment(const StreamKey& stream) const {
+  const std::optional<EpochMarks>& marks = get_knowledge(stream).marks;
+  if (marks && !marks->link && marks->role != EpochRole::kUnknown) return {};
+  const auto end = segment_ends_.find(stream);
+  return intersect_ranges({marks && marks->link ? marks->link->first_sequence : 0, kEndOfSequences},
+                          {0, end != segment_ends_.end() ? end->second : kEndOfSequences});
 }
 
 ArchiveStore::StreamState& ArchiveStore::find_or_add_stream(const StreamKey& stream) {
@@ -189,24 +193,23 @@ bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, co
   StreamKnowledge knowledge;
   knowledge.air_time.add(first, last);
   knowledge.air_time.set_cut(cut);
-  if (epoch_start) knowledge.marks = {.first_sequence = epoch_start, .live_leads = measure_live_leads(stream, last)};
+  if (epoch_start) knowledge.marks = {.first_sequence = epoch_start};
   merge_knowledge(stream, std::move(knowledge));
   return store_packets(stream, std::move(run));
 }
 
-// Only the first sample counts, because a merge keeps the least one, and packets are late after an outage.
-std::vector<ClockLead> ArchiveStore::measure_live_leads(const StreamKey& stream, WallTime timestamp) const {
-  const std::optional<EpochMarks>& marks = get_knowledge(stream).marks;
-  if (!clock_ || (marks && (!marks->offered_leads.empty() ||
-                            std::ranges::count(marks->live_leads, clock_->node_id, &ClockLead::node_id) > 0)))
-    return {};
-  return {measure_clock_lead(clock_->node_id, timestamp, clock_->get_wall_time(now_))};
-}
-
-void ArchiveStore::index_cut(const StreamKey& stream) {
-  const std::optional<EpochCut>& cut = get_knowledge(stream).air_time.get_cut();
+void ArchiveStore::index_succession(const StreamKey& stream) {
+  const StreamKnowledge& knowledge = get_knowledge(stream);
+  const std::optional<EpochCut>& cut = knowledge.air_time.get_cut();
   if (cut && cut->is_seamless && cut->epoch != stream.epoch)
     seamless_successors_[{stream.feed, cut->epoch}][cut->end] = stream.epoch;
+  std::optional<StreamPosition> parent;
+  if (cut) parent = {cut->epoch, cut->end};
+  if (knowledge.marks && knowledge.marks->link) parent = knowledge.marks->link->parent;
+  if (!parent) return;
+  const auto [end, is_new] = segment_ends_.try_emplace({stream.feed, parent->epoch}, parent->end);
+  if (is_new || parent->end < end->second) unchecked_streams_.insert(end->first);
+  end->second = std::min(end->second, parent->end);
 }
 
 const std::map<Sequence, EpochId>& ArchiveStore::get_seamless_successors(const StreamKey& stream) const {
@@ -255,7 +258,7 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
   state.claimed_deleted.add(new_claims);
   const StreamKnowledge previous = state.knowledge;
   state.knowledge.merge(knowledge);
-  if (!previous.air_time.get_cut()) index_cut(stream);
+  index_succession(stream);
   // Packets from a spool are seconds old, while the offer that names them has the present time.
   const WallTime source_time = std::max(state.knowledge.last_timestamp,
                                         state.knowledge.marks ? state.knowledge.marks->published_time : WallTime{});
@@ -264,55 +267,42 @@ void ArchiveStore::merge_knowledge(const StreamKey& stream, StreamKnowledge know
     manifest_write_time_ = std::min(manifest_write_time_, now_ + kAirTimeWriteDelay);
   }
   const std::optional<EpochMarks>& marks = state.knowledge.marks;
-  if (!is_same_succession(marks, previous.marks) || (marks && !is_same_extent(*marks, *previous.marks)))
-    manifest_write_time_ = kLongAgo;
-  if (marks != previous.marks) unchecked_streams_.insert(stream);
+  const bool may_change_holds =
+      !is_same_succession(marks, previous.marks) || state.knowledge.hold_bounds != previous.hold_bounds;
+  if (may_change_holds || (marks && !is_same_extent(*marks, *previous.marks))) manifest_write_time_ = kLongAgo;
+  if (may_change_holds) unchecked_streams_.insert(stream);
   if (state.knowledge != previous || !new_claims.is_empty()) state.version = ++version_;
 }
 
-bool ArchiveStore::add_order(const DeletionOrder& order, const Credentials& credentials) {
+bool ArchiveStore::add_order(const DeletionOrder& order, const Credentials& credentials, bool is_new) {
   if (order_signatures_.contains(order.signature)) return true;
   if (!order.verify_signature(credentials)) return false;
-  apply_order(order);
-  for (StreamKey& stream : list_streams(order.feed)) unchecked_streams_.insert(std::move(stream));
+  apply_order(order, is_new);
+  if (!order.find_hold() && order.releases.empty()) return true;
+  for (const StreamKey& stream : list_streams(order.feed)) {
+    unchecked_streams_.insert(stream);
+    if (!get_knowledge(stream).marks.value_or(EpochMarks{}).is_settled()) update_hold_bounds(stream);
+  }
   return true;
 }
 
 // Space is freed before the manifest is written, so that deleting also works on a full disk.
-void ArchiveStore::apply_order(const DeletionOrder& order) {
-  for (const auto& [epoch, range] : order.ranges) {
-    const StreamKey stream{order.feed, epoch};
-    delete_packets(stream, {range});
-    find_or_add_stream(stream).spans.push_back({range, order.from, order.to});
+void ArchiveStore::apply_order(const DeletionOrder& order, bool is_new) {
+  for (const auto& [epoch, range] : order.ranges) erase_span({order.feed, epoch}, {range, order.from, order.to});
+  if (order.epoch_end) {
+    std::optional<Sequence>& end = find_or_add_stream({order.feed, order.epoch_end->epoch}).operator_end;
+    end = std::max(end.value_or(0), order.epoch_end->end);
   }
-  scoped_deletions_.add_order(order);
-  if (order.scope) clock_corrections_.add_readings(*order.scope);
+  holds_.add_order(now_, order, is_new);
   manifest_.orders.push_back(order);
   order_versions_.push_back(++version_);
   order_signatures_.insert(order.signature);
   manifest_write_time_ = kLongAgo;
 }
 
-void ArchiveStore::add_derived_deletion(const StreamKey& stream, const DeletedSpan& span) {
+void ArchiveStore::erase_span(const StreamKey& stream, const DeletedSpan& span) {
   delete_packets(stream, {span.range});
-  std::vector<DeletedSpan>& spans = find_or_add_stream(stream).derived_spans;
-  SequenceRange range = span.range;
-  std::erase_if(spans, [&](const DeletedSpan& other) {
-    if (other.from != span.from || other.to != span.to || other.range.begin > range.end ||
-        range.begin > other.range.end)
-      return false;
-    range = {std::min(range.begin, other.range.begin), std::max(range.end, other.range.end)};
-    return true;
-  });
-  spans.push_back({range, span.from, span.to});
-  manifest_write_time_ = kLongAgo;
-}
-
-std::vector<DeletedSpan> ArchiveStore::list_deleted_spans(const StreamKey& stream) const {
-  const StreamState& state = get_state(stream);
-  std::vector<DeletedSpan> spans = state.spans;
-  spans.insert(spans.end(), state.derived_spans.begin(), state.derived_spans.end());
-  return spans;
+  find_or_add_stream(stream).spans.push_back(span);
 }
 
 void ArchiveStore::delete_packets(const StreamKey& stream, const RangeSet& ranges) {
@@ -339,14 +329,12 @@ Sequence ArchiveStore::find_aged_end(Instant now, const StreamKey& stream, Durat
 }
 
 // A peer's claim only explains a hole: that of an unsigned deletion after this disk was replaced, or of packets that
-// the peer has found in the scope of an order. Whatever another peer still holds is fetched all the same.
+// an earlier release has erased by an order's scope. Whatever another peer still holds is fetched all the same.
 RangeSet ArchiveStore::select_credible_claims(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
   const RangeSet claims = state.claimed_deleted.get_difference(state.knowledge.deleted);
   if (claims.is_empty()) return {};
-  // The peer may have applied the order before a correction of its readings.
-  if (!scoped_deletions_.find_rules(stream, state.knowledge, {}).empty())
-    return claims.get_difference(get_held(stream));
+  if (holds_.overlaps_scope(stream, state.knowledge)) return claims.get_difference(get_held(stream));
   const RangeSet& known = state.knowledge.known;
   return claims.get_intersection({{0, known.get_bounds().end}}).get_difference(known);
 }
@@ -401,7 +389,7 @@ std::vector<DeletionOrder> ArchiveStore::list_orders(uint64_t known_version, uin
 
 Instant ArchiveStore::poll(Instant now) {
   if (!is_open_) return poll_opening(now);
-  check_scoped_deletions();
+  get_holds();  // Starts the reads that a hold needs, before a client has to wait for them.
   Instant deadline = log_.poll(now);
   if (!is_writing_manifest_) {
     const Instant write_time = std::max(manifest_write_time_, manifest_retry_time_);
@@ -418,13 +406,12 @@ void ArchiveStore::start_manifest_write(Instant now) {
   is_writing_manifest_ = true;
   manifest_write_time_ = now + kManifestInterval;
   Manifest manifest = manifest_;
-  manifest.clock_corrections = clock_corrections_.get_state();
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
     if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});
     if (RangeSet claimed = state.claimed_deleted.get_difference(state.knowledge.deleted); !claimed.is_empty())
       manifest.claimed_deletions.push_back({stream, std::move(claimed)});
-    for (const DeletedSpan& span : state.derived_spans) manifest.derived_deletions.push_back({stream, span});
+    if (!state.knowledge.hold_bounds.empty()) manifest.hold_bounds.push_back({stream, state.knowledge.hold_bounds});
   }
   // Commits do not wait for the two syncs. Only a new deletion is ordered after the freeing of its space.
   const DiskQueue queue = are_deletions_synced() ? DiskQueue::kRead : DiskQueue::kWrite;

@@ -5,8 +5,8 @@
 #include <memory>
 #include <set>
 
+#include "archive/deletion_holds.h"
 #include "archive/manifest.h"
-#include "archive/scoped_deletions.h"
 #include "storage/segment_log.h"
 
 namespace feedrelay {
@@ -14,8 +14,7 @@ namespace feedrelay {
 class ArchiveStore {
  public:
   ArchiveStore(std::unique_ptr<Disk> disk, uint64_t segment_bytes, uint64_t seed,
-               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max(), WritePolicy write_policy = {},
-               std::optional<ArchiveClock> clock = {});
+               size_t max_epochs_per_feed = std::numeric_limits<size_t>::max(), WritePolicy write_policy = {});
 
   // Call the first before using the store, and the second after.
   void run_completions(Instant now);
@@ -35,13 +34,11 @@ class ArchiveStore {
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
-  // soon after.
-  bool add_order(const DeletionOrder& order, const Credentials& credentials);
-  // The clock of `stream` has just read `time`.
-  void note_epoch_clock(const StreamKey& stream, WallTime time);
-  void merge_clock_corrections(const std::vector<ClockCorrection>& corrections);
-  // Empty unless one has changed after `known_version`.
-  std::vector<ClockCorrection> list_clock_corrections(uint64_t known_version) const;
+  // soon after. `is_new`: the operator has just signed it.
+  bool add_order(const DeletionOrder& order, const Credentials& credentials, bool is_new = false);
+  // The publisher of `stream` has sent an offer at `time` or later. `clock_time` is as in OfferedEpoch.
+  void note_offer(const StreamKey& stream, Instant time, std::optional<WallTime> clock_time);
+  Instant get_offer_time(const StreamKey& stream) const { return get_state(stream).offer_time; }
   size_t get_synced_order_count() const { return synced_order_count_; }
   bool are_deletions_synced() const { return synced_order_count_ == manifest_.orders.size(); }
 
@@ -52,11 +49,13 @@ class ArchiveStore {
   const RangeSet& get_held(const StreamKey& stream) const { return log_.get_index().get_stream(stream).get_held(); }
   const StreamKnowledge& get_knowledge(const StreamKey& stream) const { return get_state(stream).knowledge; }
   // All packets of their ranges are deleted.
-  std::vector<DeletedSpan> list_deleted_spans(const StreamKey& stream) const;
-  // These may cover held packets, which are about to be deleted.
-  std::vector<DeletionRule> find_deletion_rules(const StreamKey& stream) const {
-    return scoped_deletions_.find_rules(stream, get_knowledge(stream), clock_corrections_);
-  }
+  const std::vector<DeletedSpan>& get_deleted_spans(const StreamKey& stream) const { return get_state(stream).spans; }
+  // Up to date with all stored packets and orders.
+  const DeletionHolds& get_holds();
+  // By feed. It omits those without any.
+  std::map<std::string, uint64_t> count_withheld_packets();
+  // True if an operator has ended the epoch, and no later packet of it is known.
+  bool has_operator_end(const StreamKey& stream) const;
   // The epochs that have taken over from `stream` with the same input, by the end of their cuts.
   const std::map<Sequence, EpochId>& get_seamless_successors(const StreamKey& stream) const;
   // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
@@ -90,9 +89,10 @@ class ArchiveStore {
     // The epoch's clock had passed `source_time` at `source_read_time`.
     WallTime source_time;
     Instant source_read_time;
-    std::optional<Duration> clock_offset;  // The time of note_epoch_clock minus the monotonic clock.
+    Instant offer_time = kLongAgo;
+    std::optional<ClockSample> clock_sample;  // Of the last offer that had one.
+    std::optional<Sequence> operator_end;
     std::vector<DeletedSpan> spans;
-    std::vector<DeletedSpan> derived_spans;
     RangeSet claimed_deleted;  // By peers.
     // As in the manifest on disk.
     AirTime synced_air_time;
@@ -102,28 +102,23 @@ class ArchiveStore {
   void start_manifest_load();
   Instant poll_opening(Instant now);
   void adopt_manifest(const LoadedManifest& loaded);
-  void apply_order(const DeletionOrder& order);
-  void add_derived_deletion(const StreamKey& stream, const DeletedSpan& span);
+  void apply_order(const DeletionOrder& order, bool is_new = false);
+  void erase_span(const StreamKey& stream, const DeletedSpan& span);
   void delete_packets(const StreamKey& stream, const RangeSet& ranges);
   const StreamState& get_state(const StreamKey& stream) const;
   StreamState& find_or_add_stream(const StreamKey& stream);
   void note_held_packets(const StreamKey& stream);
-  void index_cut(const StreamKey& stream);
-  void check_scoped_deletions();
-  void note_clock_corrections();
-  void raise_offered_leads();
-  std::vector<ClockLead> measure_live_leads(const StreamKey& stream, WallTime timestamp) const;
+  void update_hold_bounds(const StreamKey& stream);
+  void index_succession(const StreamKey& stream);
+  SequenceRange find_segment(const StreamKey& stream) const;
   RangeSet select_credible_claims(const StreamKey& stream) const;
   Sequence find_confirmable_end(const StreamKey& stream) const;
   void start_manifest_write(Instant now);
 
   const std::unique_ptr<Disk> disk_;
   SegmentLog log_;
-  const std::optional<ArchiveClock> clock_;
-  ClockCorrections clock_corrections_;
-  uint64_t clock_corrections_version_ = 0;
-  ScopedDeletions scoped_deletions_;
-  std::set<StreamKey> unchecked_streams_;  // By `scoped_deletions_`.
+  DeletionHolds holds_{log_};
+  std::set<StreamKey> unchecked_streams_;  // By `holds_`.
   const size_t max_epochs_per_feed_;
   bool is_open_ = false;
   std::optional<Error> open_error_;
@@ -132,6 +127,7 @@ class ArchiveStore {
   std::map<StreamKey, StreamState> streams_;
   std::map<std::string, size_t> epoch_counts_;
   std::map<StreamKey, std::map<Sequence, EpochId>> seamless_successors_;
+  std::map<StreamKey, Sequence> segment_ends_;  // Where a successor's link or cut continues each epoch.
   uint64_t version_ = 0;
   Instant now_;  // As of run_completions.
 

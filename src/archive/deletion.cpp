@@ -2,13 +2,26 @@
 
 #include <algorithm>
 
-#include "base/random.h"
-#include "feed/reference_clock.h"
-
 namespace feedrelay {
 namespace {
 
-constexpr Duration kMaxClockError = 1min;
+template <class Element>
+void append_elements(std::vector<Element>& target, const std::vector<Element>& elements) {
+  target.insert(target.end(), elements.begin(), elements.end());
+}
+
+// Those that the resumed hold releases, and that are not erased.
+void list_released_packets(DeletionPlan& plan) {
+  for (const auto& [epoch, range] : plan.order.releases.front().ranges.value()) {
+    RangeSet released{range};
+    for (const RecordedEpoch& erased : plan.result.epochs) {
+      if (erased.epoch == epoch) released.remove(erased.range);
+    }
+    const StreamKey stream{plan.order.feed, epoch};
+    for (const SequenceRange& part : released.get_ranges())
+      plan.result.released_epochs.push_back(describe_range(stream, plan.epochs.at(stream), part));
+  }
+}
 
 }  // namespace
 
@@ -26,6 +39,8 @@ DeletionClient::DeletionClient(const Environment& environment, Authority authori
                  if (copy_search_) copy_search_->get_fetcher().cancel_requests(now, index);
                }}) {
   survey_.get_endpoint().set_revoked_serials(environment.start_time, options.revoked_serials);
+  survey_.set_operator_signature(
+      authority_.sign_bytes(encode_operator_statement(environment.credentials.get_identity().serial)));
 }
 
 void DeletionClient::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -37,72 +52,33 @@ Instant DeletionClient::poll(Instant now) {
   survey_.process_messages(now);
   if (survey_.get_refusal()) {
     finish(Error{*survey_.get_refusal()});
-  } else if (survey_.get_listing() && !request_) {
-    expiry_time_ = now + options_.timeout;
-    const Result<DeleteRequest> request = make_request(now);
-    if (request) request_ = *request;
-    if (!request) finish(request.error());
+  } else if (survey_.get_listing() && !plan_) {
+    start_plan(now);
   }
-  const Instant deadline = copy_search_ && !result_ ? poll_copy_search(now) : kNever;
-  if (request_ && !copy_search_ && !result_) options_.is_dry_run ? finish({}) : send_requests(now);
+  const Instant deadline = copy_search_ && !result_ ? poll_searches(now) : kNever;
+  if (plan_ && !copy_search_ && !result_) options_.is_dry_run ? finish({}) : send_requests(now);
   return result_ ? kNever : std::min(deadline, survey_.poll(now));
 }
 
-Result<DeleteRequest> DeletionClient::make_request(Instant now) {
-  const Listing& listing = *survey_.get_listing();
-  const Selection& selection = options_.selection;
-  if (!listing.problems.empty()) return make_error("nothing was deleted: {}", listing.problems.front());
-  // The next run of a retention deletes what this one cannot decide.
-  if (!listing.unsaved_boundary.empty() && !options_.min_age) {
-    return make_error("nothing was deleted: the time range starts or ends among {}, which are not saved yet",
-                      listing.unsaved_boundary);
-  }
-  if (listing.epochs.size() > 1 && (selection.first_sequence || selection.last_sequence)) {
-    return make_error("nothing was deleted: a sequence range needs an epoch, because feed {} has {}", selection.feed,
-                      listing.epochs.size());
-  }
-  for (const auto& [name, reply] : survey_.get_replies()) {
-    const Duration lead = options_.min_age ? *selection.to + *options_.min_age - reply.wall_time : Duration{};
-    if (lead > kMaxClockError)
-      return make_error("nothing was deleted: this host's clock is {:.0f} s ahead of that of {}", to_seconds(lead),
-                        name);
-  }
-  MergedEpochs epochs = merge_replies(survey_.get_replies());
-  DeletionOrder order{selection.feed, selection.from, selection.to};
-  for (RecordedEpoch epoch : listing.epochs) {
-    if (listing.unresolved_feeds.contains(epoch.feed)) continue;
-    const std::optional<EpochMarks>& marks = epochs[{epoch.feed, epoch.epoch}].knowledge.marks;
-    if (selection.to && !selection.epoch && marks && marks->may_be_later_than(selection.from, *selection.to)) {
-      kept_epoch_warnings_.push_back(
-          fmt::format("epoch {} of feed {} is kept, because no node could confirm its timestamps and it may be newer; "
-                      "select it with --epoch",
-                      static_cast<uint64_t>(epoch.epoch), epoch.feed));
-      continue;
-    }
-    // Packets that do not exist yet are not deleted.
-    epoch.range = intersect_ranges(epoch.certain_range, {0, epochs[{epoch.feed, epoch.epoch}].published.end});
-    if (epoch.range.is_empty()) continue;
-    order.ranges.push_back({epoch.epoch, epoch.range});
-    epoch.missing = RangeSet{epoch.range}.get_difference(epochs[{epoch.feed, epoch.epoch}].held).get_ranges();
-    epochs_.push_back(std::move(epoch));
-  }
-  DeleteRequest request;
-  order.scope = make_scope();
-  // The order would end at the archives' time. If they are ahead it erases new packets, and this host's may spare old.
-  const WallTime host_time = environment_.get_wall_time(now);
-  if (order.scope && !order.scope->clock_readings.empty() && selection.to.value_or(WallTime::max()) > host_time) {
-    const Duration lead = order.scope->find_median_time() - host_time;
-    if (lead > ReferenceClock::kTolerance) {
-      return make_error(
-          "nothing was deleted: the archives' clocks are {:.0f} s ahead of this host's; correct the wrong one",
-          to_seconds(lead));
-    }
-  }
-  order.sign(authority_);
-  warn_of_unmeasured_clocks(order, epochs);
-  start_copy_search(order);
-  if (!order.ranges.empty() || order.scope) request.orders.push_back(std::move(order));
-  // Passing on the orders that too few archives have synced lets a second run finish the first.
+void DeletionClient::start_plan(Instant now) {
+  Result<DeletionPlan> plan = plan_deletion(options_, *survey_.get_listing(), survey_.get_replies(),
+                                            environment_.credentials, environment_.get_wall_time(now));
+  if (!plan) return finish(plan.error());
+  plan_ = std::move(*plan);
+  add_unconfirmed_orders();
+  // A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
+  const DeletionOrder& order = plan_->order;
+  const bool has_copies = order.hold && !order.hold->epoch && (order.from || order.to);
+  const bool has_resumed_copies =
+      plan_->resumed_order && plan_->resumed_order->hold && !plan_->resumed_order->hold->epoch;
+  if ((!has_copies && !has_resumed_copies) || (order.ranges.empty() && plan_->side_packets.empty()))
+    return complete_request(now);
+  copy_search_.emplace(survey_, options_.timeout, options_.selection, plan_->epochs, order.ranges);
+  border_reader_.emplace(*plan_);
+}
+
+// Passing on the orders that too few archives have synced lets a second run finish the first.
+void DeletionClient::add_unconfirmed_orders() {
   std::map<Signature, size_t> synced_counts;
   for (const auto& [name, reply] : survey_.get_replies()) {
     for (size_t index = 0; index < reply.orders.size(); ++index)
@@ -113,94 +89,78 @@ Result<DeleteRequest> DeletionClient::make_request(Instant now) {
       size_t& synced_count = synced_counts[earlier.signature];
       if (synced_count >= get_required_count() || !earlier.verify_signature(environment_.credentials)) continue;
       synced_count = get_required_count();
-      request.orders.push_back(earlier);
-      unconfirmed_feeds_.insert(earlier.feed);
+      request_.earlier_orders.push_back(earlier);
+      plan_->result.unconfirmed_feeds.insert(earlier.feed);
     }
   }
-  return request;
 }
 
-std::optional<DeletionScope> DeletionClient::make_scope() {
-  const Selection& selection = options_.selection;
-  DeletionScope scope{
-      selection.epoch,
-      {selection.first_sequence.value_or(0), selection.last_sequence.value_or(kEndOfSequences - 1) + 1}};
-  const bool needs_epoch = selection.first_sequence || selection.last_sequence;
-  if (needs_epoch && !epochs_.empty()) scope.epoch = epochs_.front().epoch;
-  if (selection.feed.empty() || (needs_epoch && !scope.epoch)) return std::nullopt;
-  for (const auto& [name, reply] : survey_.get_replies())
-    scope.clock_readings.push_back({hash_text(name), reply.wall_time});
-  return scope;
-}
-
-// Of the recordings of release 0.2.0, which have no marks, only the last one is likely to go on in a spool.
-void DeletionClient::warn_of_unmeasured_clocks(const DeletionOrder& order, const MergedEpochs& epochs) {
-  if (!order.scope || order.ranges.empty() || order.to.value_or(WallTime::max()) <= order.scope->find_median_time())
-    return;
-  const EpochTimeline timeline(epochs, order.feed);
-  for (const auto& [id, range] : order.ranges) {
-    const std::optional<EpochMarks>& marks = epochs.at({order.feed, id}).knowledge.marks;
-    if (marks ? marks->has_ended || !marks->get_archive_leads().empty() : timeline.has_later_epoch(id)) continue;
-    spool_warnings_.push_back(fmt::format(
-        "no archive has measured the clock of epoch {}, so any packets of the last {:.0f} s in its spool are kept",
-        static_cast<uint64_t>(id), to_seconds(ReferenceClock::kTolerance)));
-  }
-}
-
-// A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
-void DeletionClient::start_copy_search(const DeletionOrder& order) {
-  const Selection& selection = options_.selection;
-  if (!order.scope || order.scope->epoch || order.ranges.empty() || options_.min_age || !(order.from || order.to))
-    return;
-  const MergedEpochs epochs = merge_replies(survey_.get_replies());
-  unsaved_copy_search_.emplace(selection, epochs, order.ranges, *order.scope, survey_.get_replies());
-  copy_search_.emplace(survey_, options_.timeout, selection, epochs, order.ranges);
-}
-
-Instant DeletionClient::poll_copy_search(Instant now) {
-  const Instant deadline = copy_search_->poll(now);
-  if (!copy_search_->get_result()) return deadline;
-  const Result<std::vector<CopySearch::Copies>> found = *copy_search_->get_result();
-  if (found) {
-    const Instant unsaved_deadline = unsaved_copy_search_->poll(now, copy_search_->get_fetcher());
-    if (!unsaved_copy_search_->is_finished()) return unsaved_deadline;
-  }
-  copy_search_.reset();
-  expiry_time_ = now + options_.timeout;
+Instant DeletionClient::poll_searches(Instant now) {
+  const Instant search_deadline = copy_search_->poll(now);
+  if (!copy_search_->get_result()) return search_deadline;
+  const Result<std::vector<CopySearch::Copies>>& found = *copy_search_->get_result();
   if (!found) {
     finish(Error{"nothing was deleted: " + found.error().message});
     return kNever;
   }
-  for (DeletionOrder order : unsaved_copy_search_->get_orders()) {
-    order.sign(authority_);
-    request_->orders.push_back(std::move(order));
+  const Instant read_deadline = border_reader_->poll(now, copy_search_->get_fetcher());
+  if (!border_reader_->is_finished()) return read_deadline;
+  if (plan_->resumed_order && border_reader_->has_gap()) {
+    finish(Error{"nothing was deleted: no archive returns some of the withheld packets"});
+    return kNever;
   }
-  for (const EpochId id : unsaved_copy_search_->get_unresolved_epochs()) {
-    spool_warnings_.push_back(
-        fmt::format("the spool of the replaced epoch {} may have copies of selected payloads with timestamps just "
-                    "outside the range; check with replay once it is saved",
-                    static_cast<uint64_t>(id)));
-  }
-  const std::string& feed = options_.selection.feed;
-  for (const CopySearch::Copies& copies : *found) {
-    DeletionOrder order{feed, copies.first_timestamp, copies.last_timestamp + 1ns, {{copies.epoch, copies.range}}};
-    order.sign(authority_);
-    request_->orders.push_back(std::move(order));
-    epochs_.push_back({.feed = feed,
-                       .epoch = copies.epoch,
-                       .first_timestamp = copies.first_timestamp,
-                       .last_timestamp = copies.last_timestamp,
-                       .range = copies.range,
-                       .certain_range = copies.range});
-  }
+  resolve_side_packets();
+  for (const CopySearch::Copies& copies : *found) erase_copies(copies);
+  if (plan_->order.hold) plan_->order.hold->borders = select_borders(plan_->order, border_reader_->get_packets());
+  copy_search_.reset();
+  border_reader_.reset();
+  complete_request(now);
   return kNever;
+}
+
+// They get an order of their own, because an order's times bound the timestamps of its packets.
+void DeletionClient::erase_copies(const CopySearch::Copies& copies) {
+  const StreamKey stream{options_.selection.feed, copies.epoch};
+  DeletionOrder order{stream.feed, copies.first_timestamp, copies.last_timestamp + 1ns, {{copies.epoch, copies.range}}};
+  order.sign(authority_);
+  request_.orders.push_back(std::move(order));
+  RangeSet unlisted{copies.range};
+  for (const RecordedEpoch& listed : plan_->result.epochs) {
+    if (listed.epoch == copies.epoch) unlisted.remove(listed.range);
+  }
+  for (const SequenceRange& range : unlisted.get_ranges())
+    plan_->result.epochs.push_back(describe_range(stream, plan_->epochs.at(stream), range));
+}
+
+void DeletionClient::resolve_side_packets() {
+  for (const auto& [epoch, withheld] : plan_->side_packets) {
+    const PacketDigests& packets = border_reader_->get_packets().at(epoch);
+    const RangeSet erased = withheld.get_intersection({locate_erased_times(*plan_, epoch, packets)});
+    for (const SequenceRange& range : erased.get_ranges()) {
+      const auto first = packets.find(range.begin);
+      const auto last = packets.find(range.end - 1);
+      const MergedEpoch& merged = plan_->epochs.at({options_.selection.feed, epoch});
+      erase_copies({epoch, range, first != packets.end() ? first->second.timestamp : merged.first_time,
+                    last != packets.end() ? last->second.timestamp : merged.last_time});
+    }
+  }
+}
+
+// A release comes last, so that no archive serves a packet that another order of the request erases.
+void DeletionClient::complete_request(Instant now) {
+  expiry_time_ = now + options_.timeout;
+  DeletionOrder& order = plan_->order;
+  if (plan_->resumed_order) list_released_packets(*plan_);
+  if (order.ranges.empty() && !order.hold && order.releases.empty()) return;
+  order.sign(authority_);
+  request_.orders.push_back(order);
 }
 
 void DeletionClient::send_requests(Instant now) {
   for (size_t index = 0; index < survey_.get_archive_count(); ++index) {
     ArchiveLink& link = survey_.get_link(index);
     const bool has_replied = link.find_channel() != nullptr && survey_.get_replies().contains(link.get_name());
-    if (has_replied && asked_archives_.insert(index).second) link.find_channel()->send(*request_);
+    if (has_replied && asked_archives_.insert(index).second) link.find_channel()->send(request_);
   }
   const size_t required_count = get_required_count();
   const bool has_quorum = confirmed_archives_.size() >= required_count;
@@ -213,15 +173,29 @@ void DeletionClient::send_requests(Instant now) {
 }
 
 void DeletionClient::finish(std::optional<Error> error) {
-  const Listing listing = survey_.get_listing().value_or(Listing{});
-  result_ = {epochs_,
-             std::move(error),
-             listing.doubts,
-             unconfirmed_feeds_,
-             kept_epoch_warnings_,
-             listing.unresolved_feeds,
-             spool_warnings_};
+  result_ = plan_ ? std::move(plan_->result) : DeletionResult{};
+  result_->error = std::move(error);
   survey_.close();
+}
+
+DeletionResult resume_deletions(DeletionOptions options, const std::function<DeletionResult(DeletionOptions)>& run) {
+  DeletionOptions survey_options = options;
+  survey_options.action = DeletionAction::kRelease;
+  survey_options.is_dry_run = true;
+  const DeletionResult survey = run(survey_options);
+  DeletionResult total{.error = survey.error};
+  options.action = DeletionAction::kResume;
+  for (const auto& [order_id, selection] : survey.pending_holds) {
+    if (total.error) break;
+    options.resumed_order = order_id;
+    options.selection = selection;
+    const DeletionResult result = run(options);
+    total.error = result.error;
+    append_elements(total.epochs, result.epochs);
+    append_elements(total.released_epochs, result.released_epochs);
+    append_elements(total.open_problems, result.open_problems);
+  }
+  return total;
 }
 
 }  // namespace feedrelay

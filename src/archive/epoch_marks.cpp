@@ -8,22 +8,7 @@ namespace {
 // Unconfirmed timestamps that are younger are probably right, so a deletion with both times trusts them.
 constexpr Duration kMaxUnconfirmedAge = 1h;
 
-void merge_lead(const ClockLead& lead, std::vector<ClockLead>& leads) {
-  const auto entry = std::ranges::lower_bound(leads, lead.node_id, {}, &ClockLead::node_id);
-  if (entry != leads.end() && entry->node_id == lead.node_id) {
-    *entry = {lead.node_id, std::min(entry->minimum, lead.minimum), std::max(entry->maximum, lead.maximum)};
-    return;
-  }
-  leads.insert(entry, lead);
-  if (leads.size() > EpochMarks::kMaxClockLeadCount) leads.pop_back();
-}
-
 }  // namespace
-
-ClockLead measure_clock_lead(uint64_t node_id, WallTime epoch_time, WallTime node_time) {
-  const Duration lead = std::clamp(epoch_time - node_time, kLongAgo.time_since_epoch(), kNever.time_since_epoch());
-  return {node_id, lead, lead};
-}
 
 bool EpochMarks::may_be_later_than(std::optional<WallTime> from, WallTime to) const {
   return latest_end_time > to &&
@@ -38,7 +23,6 @@ bool EpochMarks::has_lineage_of(const EpochMarks& other) const {
 void EpochMarks::merge(const EpochMarks& other) {
   is_offered |= other.is_offered;
   has_ended |= other.has_ended;
-  is_clock_lost |= other.is_clock_lost;
   if (!first_sequence) first_sequence = other.first_sequence;
   published_end = std::min(std::max(published_end, other.published_end), kEndOfSequences);
   first_unsaved = std::max(first_unsaved, other.first_unsaved);
@@ -47,8 +31,6 @@ void EpochMarks::merge(const EpochMarks& other) {
   published_time = std::max(published_time, other.published_time);
   if (!predecessor) predecessor = other.predecessor;
   latest_end_time = std::max(latest_end_time, other.latest_end_time);
-  for (const ClockLead& lead : other.offered_leads) merge_lead(lead, offered_leads);
-  for (const ClockLead& lead : other.live_leads) merge_lead(lead, live_leads);
   for (const ClockLead& lead : other.clock_leads) add_clock_lead(lead);
   // The live path can carry a link before the spool has filled in its ID.
   if (!link || (link->spool_id == 0 && other.link)) link = other.link;
@@ -59,7 +41,15 @@ void EpochMarks::merge(const EpochMarks& other) {
     encoder_switch_sequences.add(SequenceRange{ranges.front().begin, ranges[ranges.size() - kMaxSwitchRangeCount].end});
 }
 
-void EpochMarks::add_clock_lead(const ClockLead& lead) { merge_lead(lead, clock_leads); }
+void EpochMarks::add_clock_lead(const ClockLead& lead) {
+  const auto entry = std::ranges::lower_bound(clock_leads, lead.node_id, {}, &ClockLead::node_id);
+  if (entry != clock_leads.end() && entry->node_id == lead.node_id) {
+    *entry = {lead.node_id, std::min(entry->minimum, lead.minimum), std::max(entry->maximum, lead.maximum)};
+    return;
+  }
+  clock_leads.insert(entry, lead);
+  if (clock_leads.size() > kMaxClockLeadCount) clock_leads.pop_back();
+}
 
 Duration EpochMarks::compare_clock(const EpochMarks& other) const {
   Duration minimum = Duration::max();

@@ -24,9 +24,6 @@ struct ClockLead {
   }
 };
 
-// One comparison: the epoch's clock read `epoch_time`, and the node's `node_time`.
-ClockLead measure_clock_lead(uint64_t node_id, WallTime epoch_time, WallTime node_time);
-
 // Only grows, so that copies can be merged in any order.
 struct EpochMarks {
   static constexpr size_t kMaxClockLeadCount = 8;
@@ -45,11 +42,6 @@ struct EpochMarks {
   std::vector<ClockLead> clock_leads;       // By node ID.
   // Set if the timestamps may be too early, because no node could confirm them. The epoch ended before it.
   std::optional<WallTime> latest_end_time;
-  // OfferedEpoch::clock_time minus the clock of each archive on receipt, by node ID. Archives set them.
-  std::vector<ClockLead> offered_leads;
-  bool is_clock_lost = false;  // Its host has rebooted, so no later offer has a clock time.
-  // A live packet's timestamp minus the clock of each archive on receipt, by node ID. Archives set them.
-  std::vector<ClockLead> live_leads;
   // The lineage, as in EpochRecord. Releases before manifest version 7 have recorded none.
   std::optional<EpochLink> link;
   EpochRole role = EpochRole::kUnknown;
@@ -60,8 +52,6 @@ struct EpochMarks {
   bool is_settled() const { return has_ended && first_unsaved >= published_end; }
   // True if a deletion of the times from `from` to `to` must keep the epoch, because it may really be later than `to`.
   bool may_be_later_than(std::optional<WallTime> from, WallTime to) const;
-  // Empty if no archive has compared its clock with the epoch's.
-  const std::vector<ClockLead>& get_archive_leads() const { return offered_leads.empty() ? live_leads : offered_leads; }
   // True if a merge of `other` would not change the lineage.
   bool has_lineage_of(const EpochMarks& other) const;
   void merge(const EpochMarks& other);
@@ -72,24 +62,12 @@ struct EpochMarks {
   bool operator==(const EpochMarks&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit_version6_fields(visit);
+    visit_version3_fields(visit);
     visit_lineage_fields(visit);
   }
   template <class Visitor>
   void visit_lineage_fields(Visitor& visit) {
     visit(link, role, encoder_switch_sequences, is_same_stream);
-  }
-  // Those that version 6 of the manifest has.
-  template <class Visitor>
-  void visit_version6_fields(Visitor& visit) {
-    visit_version5_fields(visit);
-    visit(live_leads);
-  }
-  // Those that versions 4 and 5 of the manifest have.
-  template <class Visitor>
-  void visit_version5_fields(Visitor& visit) {
-    visit_version3_fields(visit);
-    visit(offered_leads, is_clock_lost);
   }
   // Those that version 3 of the manifest has.
   template <class Visitor>

@@ -20,12 +20,11 @@ Buffer encode_reply(const FetchReply& reply) {
   return bytes;
 }
 
-void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped, const std::vector<DeletionRule>& rules) {
+void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
   std::vector<PacketRun> parts;
   for (const PacketRun& run : runs) {
     for (const PacketRecord record : run) {
-      const auto is_covered = [&](const DeletionRule& rule) { return rule.covers_packet(record); };
-      if (skipped.contains(record.sequence) || std::ranges::any_of(rules, is_covered)) continue;
+      if (skipped.contains(record.sequence)) continue;
       if (parts.empty() || parts.back().get_range().end != record.sequence) parts.emplace_back();
       parts.back().append(record);
     }
@@ -75,8 +74,9 @@ void FetchServer::set_throttled(Instant now, bool is_throttled) {
 
 FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, const FetchLimits& limits,
                                                  std::optional<Sequence> withheld_begin, std::vector<PacketRun> runs) {
-  if (!request.skipped.is_empty() || !limits.deletion_rules.empty())
-    remove_packets(runs, request.skipped, limits.deletion_rules);
+  RangeSet skipped = limits.omitted.get_intersection({request.range});
+  skipped.add(request.skipped);
+  if (!skipped.is_empty()) remove_packets(runs, skipped);
   const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
   if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
   if (request.needs_digests) replace_payloads_by_digests(runs);

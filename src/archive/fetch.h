@@ -8,7 +8,6 @@
 
 #include "archive/archive_messages.h"
 #include "archive/bulk_channel.h"
-#include "archive/deletion_rule.h"
 #include "base/token_bucket.h"
 #include "storage/segment_log.h"
 
@@ -21,7 +20,7 @@ struct FetchLimits {
   WallTime not_before;                        // Earlier packets are left out.
   Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
   Duration timestamp_correction{};            // Added to the stored timestamps.
-  std::vector<DeletionRule> deletion_rules;   // The packets that they cover are left out.
+  RangeSet omitted;                           // Left out, as if the log lacked them.
 };
 
 // Removes the packets up to the last one that is stamped before `not_before`. Returns the end of those, or 0.

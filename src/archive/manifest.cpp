@@ -12,44 +12,40 @@ constexpr const char* kTemporaryFileName = "manifest.new";
 constexpr uint32_t kFormatVersion = 7;
 constexpr int kReadAttempts = 4;
 
-// As format versions 2 and 3 have it.
-struct UnscopedOrder : DeletionOrder {
+template <uint32_t Version>
+struct OldOrder : DeletionOrder {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(feed, from, to, ranges, signature);
+    if (Version >= 4) visit(scope);
+    if (Version >= 5) visit(payload_digests);
   }
 };
 
-struct Version4Order : DeletionOrder {
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(feed, from, to, ranges, signature, scope);
-  }
-};
-
-struct Version3Marks : StreamMarks {
+template <uint32_t Version>
+struct OldMarks : StreamMarks {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(stream);
     marks.visit_version3_fields(visit);
+    std::vector<ClockLead> unused_leads;
+    bool unused_flag = false;
+    if (Version >= 4) visit(unused_leads, unused_flag);
+    if (Version >= 6) visit(unused_leads);
   }
 };
 
-struct Version5Marks : StreamMarks {
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(stream);
-    marks.visit_version5_fields(visit);
-  }
-};
-
-struct Version6Marks : StreamMarks {
-  template <class Visitor>
-  void visit_fields(Visitor& visit) {
-    visit(stream);
-    marks.visit_version6_fields(visit);
-  }
-};
+// The clock corrections at the end of version 6 are not needed.
+template <uint32_t Version, class Visitor>
+void visit_old_manifest(Visitor& visit, Manifest& manifest) {
+  std::vector<OldOrder<Version>> orders;
+  std::vector<OldMarks<Version>> marks;
+  visit(manifest.unsigned_deletions, orders, manifest.air_times);
+  if (Version >= 3) visit(marks, manifest.claimed_deletions);
+  if (Version >= 4) visit(manifest.derived_deletions);
+  manifest.orders.assign(orders.begin(), orders.end());
+  manifest.marks.assign(marks.begin(), marks.end());
+}
 
 struct VersionedManifest {
   uint32_t version = 0;
@@ -58,35 +54,23 @@ struct VersionedManifest {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(version);
-    if (version == 2 || version == 3) {
-      std::vector<UnscopedOrder> orders;
-      visit(manifest.unsigned_deletions, orders, manifest.air_times);
-      manifest.orders.assign(orders.begin(), orders.end());
-      std::vector<Version3Marks> marks;
-      if (version == 3) visit(marks, manifest.claimed_deletions);
-      manifest.marks.assign(marks.begin(), marks.end());
-      return;
-    }
-    if (version == 4 || version == 5) {
-      std::vector<Version4Order> orders;
-      version == 4 ? visit(manifest.unsigned_deletions, orders) : visit(manifest.unsigned_deletions, manifest.orders);
-      manifest.orders.insert(manifest.orders.end(), orders.begin(), orders.end());
-      std::vector<Version5Marks> marks;
-      visit(manifest.air_times, marks, manifest.claimed_deletions, manifest.derived_deletions);
-      manifest.marks.assign(marks.begin(), marks.end());
-      return;
-    }
-    if (version == 6) {
-      std::vector<Version6Marks> marks;
-      visit(manifest.unsigned_deletions, manifest.orders, manifest.air_times, marks, manifest.claimed_deletions,
-            manifest.derived_deletions, manifest.clock_corrections);
-      manifest.marks.assign(marks.begin(), marks.end());
-      return;
-    }
-    if (version != 1) return visit(manifest);
-    // Neither the disk's ID nor the peers' marks, which follow the deletions, are needed.
     uint64_t disk_id = 0;
-    visit(disk_id, manifest.unsigned_deletions);
+    switch (version) {
+      case 1:  // Neither the disk's ID nor the peers' marks, which follow the deletions, are needed.
+        return visit(disk_id, manifest.unsigned_deletions);
+      case 2:
+        return visit_old_manifest<2>(visit, manifest);
+      case 3:
+        return visit_old_manifest<3>(visit, manifest);
+      case 4:
+        return visit_old_manifest<4>(visit, manifest);
+      case 5:
+        return visit_old_manifest<5>(visit, manifest);
+      case 6:
+        return visit_old_manifest<6>(visit, manifest);
+      default:
+        return visit(manifest);
+    }
   }
 };
 
@@ -112,7 +96,8 @@ Result<LoadedManifest> load_manifest(FileSystem& file_system, bool* has_unknown_
       return make_error("the manifest has format version {}, not 1 to {}; use the version of feedrelay that wrote it",
                         *version, kFormatVersion);
     }
-    if (auto decoded = decode_frame_body<VersionedManifest>(body)) return LoadedManifest{std::move(decoded->manifest)};
+    if (auto decoded = decode_frame_body<VersionedManifest>(body))
+      return LoadedManifest{std::move(decoded->manifest), false, decoded->version < 7};
   }
   return LoadedManifest{.is_damaged = true};
 }

@@ -46,24 +46,35 @@ struct StreamSpan {
   }
 };
 
+struct StreamHoldBounds {
+  StreamKey stream;
+  std::vector<HoldBounds> hold_bounds;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(stream, hold_bounds);
+  }
+};
+
 struct Manifest {
   std::vector<Deletion> unsigned_deletions;  // From format version 1. They bind only this archive.
   std::vector<DeletionOrder> orders;
   std::vector<StreamAirTime> air_times;
   std::vector<StreamMarks> marks;
   std::vector<Deletion> claimed_deletions;    // A peer's unsigned deletions. They only explain holes.
-  std::vector<StreamSpan> derived_deletions;  // Packets that this archive has found in the scope of an order.
-  StoredClockCorrections clock_corrections;
+  std::vector<StreamSpan> derived_deletions;  // From versions 4 to 6: packets that were erased by an order's scope.
+  std::vector<StreamHoldBounds> hold_bounds;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions, clock_corrections);
+    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions, hold_bounds);
   }
 };
 
 struct LoadedManifest {
   std::optional<Manifest> manifest;
-  bool is_damaged = false;  // The file exists, and neither of its two copies is intact.
+  bool is_damaged = false;          // The file exists, and neither of its two copies is intact.
+  bool has_applied_scopes = false;  // Its writer has erased all stored packets that the orders' scopes covered.
 };
 
 // These block, so they are used only in jobs of the write queue. Loading fails if the file cannot be read, or has

@@ -8,6 +8,8 @@ namespace {
 void add_stream(const ListedStream& stream, MergedEpoch& epoch) {
   epoch.knowledge.merge(stream.summary.knowledge);
   epoch.held.add(stream.summary.held);
+  epoch.withheld.add(stream.withheld);
+  epoch.has_recent_offer |= stream.has_recent_offer;
   epoch.save_lag = std::max(epoch.save_lag, stream.save_lag);
   epoch.starts_before_grant |= stream.starts_before_grant;
   epoch.from.merge(stream.from);
@@ -59,6 +61,8 @@ MergedEpochs merge_replies(const ListReplies& replies) {
   }
   for (auto& [stream, epoch] : epochs) {
     epoch.held.remove(epoch.knowledge.deleted);
+    epoch.held.remove(epoch.withheld);
+    epoch.withheld.remove(epoch.knowledge.deleted);
     compute_extent(epoch);
   }
   for (const auto& [stream, successor] : epochs) {

@@ -14,9 +14,11 @@ using ListReplies = std::map<std::string, ListReply>;
 // One epoch, as all archives that replied see it.
 struct MergedEpoch {
   StreamKnowledge knowledge;
-  RangeSet held;  // By any of them, and not deleted.
+  RangeSet held;      // By any of them, and neither deleted nor withheld.
+  RangeSet withheld;  // By a deletion's hold at any of them, and not deleted.
   std::optional<Duration> save_lag;
   bool starts_before_grant = false;
+  bool has_recent_offer = false;
   TimeBoundary from;
   TimeBoundary to;
   std::optional<Sequence> keyframe;

@@ -81,10 +81,26 @@ void RecordingSurvey::update_listing(Instant now) {
   }
   Listing& listing = newest_listing_;
   const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);
-  const bool awaits_replies = (purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) &&
-                              replies_.size() < archives_.size() && waited < kMaxReplyWait;
+  const bool awaits_replies =
+      waited < kMaxReplyWait &&
+      (((purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) && replies_.size() < archives_.size()) ||
+       lacks_recent_offer());
   if (waited >= timeout_ || (listing.problems.empty() && !awaits_growth && !awaits_replies))
     listing_ = std::move(listing);
+}
+
+// Only an offer from after the survey's start tells a deletion all that a connected publisher has published before it.
+bool RecordingSurvey::lacks_recent_offer() const {
+  if (purpose_ != SurveyPurpose::kDeletion || selection_.feed.empty()) return false;
+  std::map<EpochId, bool> has_recent_offer;
+  for (const auto& [name, reply] : replies_) {
+    for (const ListedStream& listed : reply.streams) {
+      const std::optional<EpochMarks>& marks = listed.summary.knowledge.marks;
+      if (listed.save_lag && marks && !marks->has_ended)
+        has_recent_offer[listed.summary.stream.epoch] |= listed.has_recent_offer;
+    }
+  }
+  return std::ranges::any_of(has_recent_offer, [](const auto& entry) { return !entry.second; });
 }
 
 // This host's clock may be wrong, so the archives' clocks tell what is recent.
@@ -109,7 +125,8 @@ Instant RecordingSurvey::poll(Instant now) {
                                   .from = selection_.from,
                                   .to = selection_.to,
                                   .needs_keyframe = selection_.starts_at_keyframe,
-                                  .needs_orders = !listing_ && purpose_ == SurveyPurpose::kDeletion});
+                                  .needs_orders = !listing_ && purpose_ == SurveyPurpose::kDeletion,
+                                  .operator_signature = operator_signature_});
       }
       deadline = std::min(deadline, archive.request_time);
     }

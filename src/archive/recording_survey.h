@@ -20,6 +20,8 @@ class RecordingSurvey {
   RecordingSurvey(const Environment& environment, Selection selection, const std::vector<NodeContact>& archives,
                   Duration timeout, SurveyPurpose purpose, Callbacks callbacks);
 
+  // For a deletion, before the first poll. As in ListRequest.
+  void set_operator_signature(const Signature& signature) { operator_signature_ = signature; }
   // Call the first before using the survey, and the second after.
   void process_messages(Instant now);
   Instant poll(Instant now);
@@ -49,6 +51,7 @@ class RecordingSurvey {
   void process_archive(Instant now, size_t archive_index);
   void add_reply_part(Instant now, SurveyedArchive& archive, ListReply part);
   void update_listing(Instant now);
+  bool lacks_recent_offer() const;
   bool may_settle(const Listing& listing) const;
 
   const Environment environment_;
@@ -56,6 +59,7 @@ class RecordingSurvey {
   const Duration timeout_;
   const SurveyPurpose purpose_;
   const Callbacks callbacks_;
+  std::optional<Signature> operator_signature_;
   Endpoint endpoint_;
   std::vector<SurveyedArchive> archives_;
   std::optional<Instant> start_time_;

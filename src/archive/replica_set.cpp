@@ -176,7 +176,6 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
     if (store_.add_order(order, credentials_)) continue;
     spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());
   }
-  store_.merge_clock_corrections(reply.clock_corrections);
   embargo_.merge_peer_state(now, reply.embargo);
   peer.disk_ids = std::move(reply.disk_ids);
   if (!peer.has_replied || peer.is_lost) tracker_.reset();

@@ -39,6 +39,7 @@ struct ArchiveState {
   std::string refusal;
   Instant offer_time = kLongAgo;
   Instant answered_offer_time = kLongAgo;
+  std::optional<Duration> clock_offset;  // A lower bound of its monotonic clock minus this one.
 };
 
 }  // namespace
@@ -147,6 +148,7 @@ class Saver::State {
     ArchiveState& archive = archives_[archive_index];
     if (archive.link.replace_closed_channel(now, endpoint)) {
       archive.server = {};
+      archive.clock_offset.reset();
       acknowledgements_.forget_archive(archive_index);
     }
     for (const Buffer& message : archive.link.take_messages()) {
@@ -157,6 +159,7 @@ class Saver::State {
         if (now >= trust_time_) archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
+        archive.clock_offset = report->send_time - now;
         // Only the first report after an offer is sent at once.
         if (options_.publication != nullptr &&
             std::exchange(archive.answered_offer_time, report->offer_time) != report->offer_time)
@@ -262,6 +265,8 @@ class Saver::State {
     if (channel == nullptr || !is_revocation_checked(archives_[archive_index])) return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
     if (options_.publication != nullptr) offer.unaired_input = options_.publication->unaired_input;
+    if (const std::optional<Duration> offset = archives_[archive_index].clock_offset)
+      offer.archive_time = now + *offset;
     std::vector<size_t> fetchers = get_usable_archives(now);
     if (fetchers.size() > kRequiredCopies) fetchers.resize(kRequiredCopies);
     if (now < trust_time_ || (fetchers.size() == kRequiredCopies && std::ranges::count(fetchers, archive_index) == 0)) {

@@ -97,7 +97,6 @@ void SpoolLinks::advance_position(LinkedEpoch& linked, const EpochMarks& marks,
   std::optional<StreamPosition>& position = history_.last_position;
   if (!std::exchange(linked.has_linked_packets, true)) {
     position = {linked.epoch, link->first_sequence};
-    if (link->term.outranks(history_.last_term)) history_.last_term = link->term;
     has_changed_ = true;
   }
   if (!position || position->epoch != linked.epoch || position->end >= marks.published_end) return;

@@ -55,7 +55,7 @@ class SpoolLinks {
 
     template <class Visitor>
     void visit_fields(Visitor& visit) {
-      visit(history.spool_id, history.last_term, history.last_position, history.last_timestamp, epochs);
+      visit(history.spool_id, history.last_position, history.last_timestamp, epochs);
     }
   };
 

@@ -222,7 +222,6 @@ std::optional<EpochMarks> SpoolMarks::describe_epoch(EpochId epoch, Duration tim
   const auto entry = std::ranges::find(entries_, epoch, &Entry::epoch);
   if (entry == entries_.end()) return {};
   EpochMarks marks = entry->marks;
-  marks.is_clock_lost = publication_ != nullptr && is_loaded_ && entry->is_leftover && !entry->clock_offset;
   if (marks.first_timestamp) *marks.first_timestamp += timestamp_correction;
   for (WallTime* time : {&marks.last_timestamp, &marks.published_time}) {
     if (*time != WallTime{}) *time += timestamp_correction;

@@ -15,7 +15,7 @@ TimeBoundary infer_boundary(const ArchiveStore& store, const StreamKey& stream, 
     if (knowledge.last_timestamp < time) boundary.earlier_end = knowledge.known.get_bounds().end;
     if (knowledge.first_timestamp >= time) boundary.later_begin = knowledge.known.get_bounds().begin;
   }
-  for (const DeletedSpan& span : store.list_deleted_spans(stream)) {
+  for (const DeletedSpan& span : store.get_deleted_spans(stream)) {
     if (span.to && *span.to <= time) boundary.merge({.earlier_end = span.range.end});
     if (span.from && *span.from >= time) boundary.merge({.later_begin = span.range.begin});
   }

@@ -6,7 +6,6 @@
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
 #include "daemon/archive_host.h"
-#include "runtime/clock.h"
 #include "storage/device_id.h"
 
 namespace feedrelay {
@@ -32,12 +31,9 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
   if (!disk) return report_setup_failure(disk.error().add_context("--data-dir"));
   const Result<DiskIds> disk_ids = read_disk_ids(arguments.data_directory);
   if (!disk_ids) return report_failure(ExitStatus::kFailure, disk_ids.error());
-  const Result<> result = run_archive(*setup,
-                                      {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps),
-                                       .disk_ids = *disk_ids,
-                                       .monotonic_clock_id = read_monotonic_clock_id(),
-                                       .read_clock_lead = read_monotonic_clock_lead},
-                                      std::move(*disk), std::filesystem::path(arguments.data_directory) / "delivery");
+  const Result<> result =
+      run_archive(*setup, {.scrub_rate = DataRate::from_mbps(arguments.scrub_mbps), .disk_ids = *disk_ids},
+                  std::move(*disk), std::filesystem::path(arguments.data_directory) / "delivery");
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }
 

@@ -24,7 +24,19 @@ Result<DeletionSetup> DeletionSetup::load(const std::string& config_path) {
   return DeletionSetup(*authority, std::move(archives), *config);
 }
 
-Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) const {
+Result<DeletionResult> DeletionSetup::run_deletion(const DeletionOptions& options) const {
+  const auto run = [this](DeletionOptions client_options) {
+    Result<DeletionResult> result = run_client(std::move(client_options));
+    return result ? std::move(*result) : DeletionResult{.error = result.error()};
+  };
+  DeletionResult result = options.action == DeletionAction::kResume ? resume_deletions(options, run) : run(options);
+  if (result.error) return tl::unexpected(*result.error);
+  for (const std::string& warning : result.kept_epoch_warnings) spdlog::warn("{}", warning);
+  for (const std::string& problem : result.open_problems) spdlog::warn("{}", problem);
+  return result;
+}
+
+Result<DeletionResult> DeletionSetup::run_client(DeletionOptions options) const {
   // Only for the connections: the signature on the order is what authorizes a deletion. The key is never stored.
   const std::string pattern = options.selection.feed.empty() ? "*" : options.selection.feed;
   // The late issue time keeps the revocation of a client named "operator" from covering this certificate.
@@ -44,11 +56,6 @@ Result<DeletionResult> DeletionSetup::run_deletion(DeletionOptions options) cons
   DeletionClient client(create_host_environment(**network, *credentials), authority_, options);
   const HostedNode hosted(loop, **network, client);
   while (!client.get_result()) loop.run_once();
-  if (client.get_result()->error) return tl::unexpected(*client.get_result()->error);
-  for (const std::string& doubt : options.min_age ? std::vector<std::string>{} : client.get_result()->doubts)
-    spdlog::warn("{}; the deletion also applies to selected packets that reach the archives later", doubt);
-  for (const std::string& warning : client.get_result()->kept_epoch_warnings) spdlog::warn("{}", warning);
-  for (const std::string& warning : client.get_result()->spool_warnings) spdlog::warn("{}", warning);
   return *client.get_result();
 }
 

@@ -11,12 +11,14 @@ class DeletionSetup {
   // Every failure is one of usage or configuration.
   static Result<DeletionSetup> load(const std::string& config_path);
 
-  // Fills in `options.archives` and `options.revoked_serials`. Returns the selected epochs.
-  Result<DeletionResult> run_deletion(DeletionOptions options) const;
+  // Fills in `options.archives` and `options.revoked_serials`, and logs the warnings. kResume resolves all holds.
+  Result<DeletionResult> run_deletion(const DeletionOptions& options) const;
 
  private:
   DeletionSetup(Authority authority, std::vector<NodeContact> archives, NetworkConfig config)
       : authority_(std::move(authority)), archives_(std::move(archives)), config_(std::move(config)) {}
+
+  Result<DeletionResult> run_client(DeletionOptions options) const;
 
   Authority authority_;
   std::vector<NodeContact> archives_;

@@ -68,7 +68,6 @@ struct UnairedInput {
 // What a spool has stored of the publishers that used it before this one.
 struct SpoolHistory {
   uint64_t spool_id = 0;                        // Random and not zero. It lasts as long as the spool's directory.
-  Term last_term;                               // The highest one of their links.
   std::optional<StreamPosition> last_position;  // The end of the spooled packets of their last linked epoch.
   WallTime last_timestamp;                      // Of the packet before that position.
 };

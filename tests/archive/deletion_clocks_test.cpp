@@ -1,6 +1,5 @@
-// A deletion outlives its command. No wrong clock may make it erase later packets, or spare earlier ones.
-#include <gtest/gtest-spi.h>
-
+// A deletion outlives its command. A wrong clock may make it withhold later packets, and never erase them.
+#include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -41,6 +40,17 @@ class DeletionClocks : public testing::Test {
     return replay_payloads(cluster_).format_runs();
   }
 
+  // The archives withhold the others of the spool, until the resumed deletion erases them.
+  void expect_remaining_payloads(const std::string& runs) {
+    EXPECT_EQ(save_and_replay(), runs);
+    const uint64_t withheld_count = count_withheld_packets(cluster_);
+    const uint64_t stored_count = cluster_.count_stored_packets(0);
+    EXPECT_GT(withheld_count, 0U);
+    EXPECT_TRUE(resume_deletions(cluster_).open_problems.empty());
+    EXPECT_EQ(cluster_.count_stored_packets(0), stored_count - withheld_count);
+    EXPECT_EQ(replay_payloads(cluster_).format_runs(), runs);
+  }
+
   TestCluster cluster_;
   TestPublisher publisher_{cluster_, 110};
 };
@@ -50,7 +60,7 @@ TEST_F(DeletionClocks, AnArchiveWithAWrongClockDoesNotSpareASpool) {
     set_archive_clock(2, clock_error);
     record_offline();
     ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
-    EXPECT_EQ(save_and_replay(), "");
+    expect_remaining_payloads("");
   }
 }
 
@@ -73,19 +83,26 @@ TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsKept) {
   EXPECT_EQ(save_and_replay(), "0-399");
 }
 
-TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot) {
+// Its files equal those of ADeletionOfAllAppliesToASpoolAfterAReboot, so the operator decides.
+TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsWithheldAfterARebootUntilItsRelease) {
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
   publisher_.clock_error = -300s;
   record_offline();
+  const EpochId epoch = publisher_.epoch;
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-399");
+  EXPECT_EQ(save_and_replay(), "");
+  cluster_.run_for(4s);
+  EXPECT_TRUE(has_alarm(cluster_.get_status(0).alarms, "deletion_pending"));
+  release_holds(cluster_, epoch);
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
+  EXPECT_FALSE(has_alarm(cluster_.get_status(0).alarms, "deletion_pending"));
 }
 
 TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {
   const WallTime start_time = record_offline();
   ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time + 1s, start_time + 3s}).error);
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-99 300-399");
+  expect_remaining_payloads("0-99 300-399");
 }
 
 // No archive has had an offer of the epoch.
@@ -99,61 +116,53 @@ TEST_F(DeletionClocks, ADeletionOfAllAppliesToTheSpoolOfAKnownEpochAfterAReboot)
   publisher_.kill();
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "");
+  expect_remaining_payloads("");
 }
 
-TEST_F(DeletionClocks, AKnownEpochWhoseClockWasBehindKeepsItsLaterPacketsAfterAReboot) {
+TEST_F(DeletionClocks, AKnownEpochWhoseClockWasBehindLosesNoLaterPacketAfterAReboot) {
   publisher_.clock_error = -8s;
   publisher_.has_bulk_path = false;
   publisher_.start();
   publish(100);
   publisher_.is_accepted = publisher_.has_live_path = false;
-  publish(100);
   cluster_.run_for(1s);
   const DeletionResult deletion = cluster_.delete_packets({kFeed});
-  EXPECT_TRUE(!deletion.error && deletion.spool_warnings.empty());
+  EXPECT_TRUE(!deletion.error && deletion.open_problems.size() == 1);
   publish(400);
   cluster_.run_for(1s);
   publisher_.kill();
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-399");
+  save_and_replay();
+  release_holds(cluster_);
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
 }
 
-// As after release 0.2.0, the archives have a packet of the epoch, and no marks.
-TEST_F(DeletionClocks, AKnownEpochWithAnUnmeasuredClockKeepsItsLastTenSecondsWithAWarning) {
+TEST_F(DeletionClocks, AConnectedPublisherWhoseClockIsBehindHasNoPacketWithheld) {
   publisher_.clock_error = -8s;
-  publisher_.is_accepted = publisher_.has_live_path = publisher_.has_bulk_path = false;
   publisher_.start();
-  for (const TestCluster::ArchiveHost& host : cluster_.archives)
-    host.archive->get_tap().on_packet(cluster_.network.get_time(), kFeed, {publisher_.epoch, 0, publisher_.get_time()},
-                                      Buffer(16));
   publish(100);
-  cluster_.run_for(2s);
   const DeletionResult deletion = cluster_.delete_packets({kFeed});
-  ASSERT_FALSE(deletion.error);
-  EXPECT_EQ(deletion.spool_warnings.size(), 1U);
-  publish(400);
-  cluster_.run_for(1s);
-  publisher_.kill();
-  ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-399");
+  EXPECT_TRUE(!deletion.error && deletion.open_problems.empty());
+  publish(200);
+  publisher_.stop();
+  publisher_.start();
+  publish(300);
+  publisher_.stop();
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-199 0-299");
+  EXPECT_EQ(count_withheld_packets(cluster_), 0U);
 }
 
-// An open bug: the spool is the same as that of ALaterSpoolWhoseClockWasBehindIsKeptAfterAReboot.
 TEST_F(DeletionClocks, ADeletionOfAllAppliesToASpoolAfterAReboot) {
   record_offline();
   ASSERT_FALSE(cluster_.delete_packets({kFeed}).error);
   ++publisher_.boot_id;
-  const std::string runs = save_and_replay();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, ""), "0-399");
+  expect_remaining_payloads("");
 }
 
 TEST_F(DeletionClocks, ArchivesThatWereAllAheadEraseNoLaterPacket) {
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 300s);
   EXPECT_FALSE(cluster_.delete_packets({kFeed, {}, publisher_.get_time()}).error);
-  const DeletionResult deletion = cluster_.delete_packets({kFeed});
-  ASSERT_TRUE(deletion.error);
-  EXPECT_NE(deletion.error->message.find("ahead of this host's"), std::string::npos);
+  EXPECT_FALSE(cluster_.delete_packets({kFeed}).error);
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
   publisher_.start();
   publish(400);
@@ -177,7 +186,6 @@ class DeletionWithClocksAhead : public DeletionClocks {
 
 TEST_F(DeletionWithClocksAhead, ErasesNoPacketAfterTheArchivesRebootWithRightClocks) {
   delete_with_clocks_ahead();
-  for (TestCluster::ArchiveHost& host : cluster_.archives) ++host.boot_id;
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
   publisher_.start();
   publish(400);
@@ -190,15 +198,19 @@ TEST_F(DeletionWithClocksAhead, ErasesOnlyTheEarlierOfTwoSpools) {
   delete_with_clocks_ahead();
   const WallTime start_time = record_offline();
   correct_clocks();
-  EXPECT_EQ(save_and_replay(), "0-399");
+  expect_remaining_payloads("0-399");
   EXPECT_EQ(replay_payloads(cluster_, {kFeed, start_time}).format_runs(), "0-399");
 }
 
-TEST_F(DeletionWithClocksAhead, ErasesNoLaterSpoolIfTheClocksAreCorrectedDuringARestart) {
+// A restarted archive no longer knows how long ago the order came.
+TEST_F(DeletionWithClocksAhead, ErasesNoLaterSpoolIfTheClocksAreCorrectedDuringAReboot) {
   delete_with_clocks_ahead();
   record_offline();
   for (size_t index = 0; index < 3; ++index) set_archive_clock(index, 0s);
-  EXPECT_EQ(save_and_replay(), "0-399");
+  save_and_replay();
+  EXPECT_EQ(count_withheld_packets(cluster_), 400U);
+  release_holds(cluster_);
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
 }
 
 TEST_F(DeletionWithClocksAhead, ErasesNoLaterPacketAtAnArchiveThatIsRebuiltAfterwards) {
@@ -211,6 +223,7 @@ TEST_F(DeletionWithClocksAhead, ErasesNoLaterPacketAtAnArchiveThatIsRebuiltAfter
   cluster_.start_archive(0);
   cluster_.run_for(10s);
   EXPECT_EQ(cluster_.count_stored_packets(0), 400U);
+  EXPECT_FALSE(has_alarm(cluster_.get_status(0).alarms, "deletion_pending"));
 }
 
 TEST_F(DeletionWithClocksAhead, StillErasesTheSpoolOfAKnownEpoch) {
@@ -222,27 +235,7 @@ TEST_F(DeletionWithClocksAhead, StillErasesTheSpoolOfAKnownEpoch) {
   delete_with_clocks_ahead();
   correct_clocks();
   publisher_.kill();
-  EXPECT_EQ(save_and_replay(), "");
-}
-
-// A fast slew moves the kernel's monotonic clock too, and the next process starts from that clock.
-TEST(ClockCorrectionsTest, ARestartDoesNotUndoTheCorrectionOfASlew) {
-  Duration slew{};
-  Duration clock_lead{};
-  const ArchiveClock clock{1, 1, [&](Instant now) { return kTestStartWallTime + now.time_since_epoch() + slew; },
-                           [&] { return clock_lead; }};
-  const ClockReading reading{1, kTestStartWallTime};
-  ClockCorrections corrections;
-  corrections.add_readings({.clock_readings = {reading}});
-  corrections.follow_clock(Instant{1s}, clock);
-  slew = -5s;
-  clock_lead = 5s;
-  corrections.follow_clock(Instant{100s}, clock);
-  ClockCorrections restored;
-  restored.restore_state(corrections.get_state());
-  slew = clock_lead = 0s;
-  restored.follow_clock(Instant{96s}, clock);
-  EXPECT_EQ(restored.correct_reading(reading), reading.time - 5s);
+  expect_remaining_payloads("");
 }
 
 TEST_F(DeletionWithClocksAhead, ErasesExactlyTheEarlierPacketsOfAKnownEpochAfterAReboot) {
@@ -257,14 +250,14 @@ TEST_F(DeletionWithClocksAhead, ErasesExactlyTheEarlierPacketsOfAKnownEpochAfter
   correct_clocks();
   publisher_.kill();
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-49");
+  expect_remaining_payloads("0-49");
 }
 
 TEST_F(DeletionClocks, ARangeThatEndsInTheFutureAppliesToASpoolAfterAReboot) {
   const WallTime start_time = record_offline();
   ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time + 1s, start_time + 1h}).error);
   ++publisher_.boot_id;
-  EXPECT_EQ(save_and_replay(), "0-99");
+  expect_remaining_payloads("0-99");
 }
 
 TEST_F(DeletionClocks, ATemporaryStepBackOfTheArchivesDoesNotSpareASpool) {
@@ -273,7 +266,7 @@ TEST_F(DeletionClocks, ATemporaryStepBackOfTheArchivesDoesNotSpareASpool) {
   for (const Duration clock_error : {-300s, 0s}) {
     for (size_t index = 0; index < 3; ++index) set_archive_clock(index, clock_error);
   }
-  EXPECT_EQ(save_and_replay(), "");
+  expect_remaining_payloads("");
 }
 
 }  // namespace

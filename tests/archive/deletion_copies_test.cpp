@@ -1,6 +1,5 @@
 // A deletion by time also erases the copies that another publisher has stamped differently.
-#include <gtest/gtest-spi.h>
-
+#include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -64,8 +63,12 @@ TEST_P(DeletionOfCopies, ErasesThoseThatAreStillInASpool) {
   standby_.stop();
   const DeletionResult deletion = cluster_.delete_packets({kFeed, times_[700], times_[1200]});
   ASSERT_FALSE(deletion.error);
-  EXPECT_TRUE(deletion.spool_warnings.empty());
+  EXPECT_EQ(deletion.open_problems.size(), 1U);
   save_backlog();
+  expect_payloads_deleted(700, 1200);
+  EXPECT_TRUE(resume_deletions(cluster_).open_problems.empty());
+  EXPECT_EQ(count_withheld_packets(cluster_), 0U);
+  EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-699 1200-1999");
   expect_payloads_deleted(700, 1200);
 }
 
@@ -93,12 +96,12 @@ std::string delete_after_dropout(SequenceRange dropout, Duration standby_clock_e
   for (const size_t index : {0U, 1U}) cluster.start_archive(index);
   main.has_bulk_path = true;
   main.stop();
+  resume_deletions(cluster);
   return replay_payloads(cluster).format_runs();
 }
 
 TEST(DeletionOfSpooledCopies, KeepsEarlierPayloadsThatTheSuccessorLacks) {
-  const std::string runs = delete_after_dropout({660, 700}, 0s);
-  EXPECT_TRUE(runs.starts_with("0-699 ") && runs.ends_with("-1499")) << runs;
+  EXPECT_EQ(delete_after_dropout({660, 700}, 0s), "0-699 1200-1499");
 }
 
 TEST(DeletionOfSpooledCopies, ErasesThemAfterALossInOneInput) {
@@ -133,6 +136,7 @@ class DeletionAfterInputLosses : public DeletionOfCopies {
     standby_.stop();
     EXPECT_FALSE(cluster_.delete_packets({kFeed, {}, end_time}).error);
     save_backlog();
+    resume_deletions(cluster_);
     return replay_payloads(cluster_).format_runs();
   }
 };
@@ -142,11 +146,7 @@ TEST_P(DeletionAfterInputLosses, KeepsTheOnlyCopiesOfLaterPayloads) {
   EXPECT_EQ(delete_and_replay_rest(20), "2120-2239");
 }
 
-// An open bug: digests check only the last 1,024 packets of the order by sequence numbers.
-TEST_P(DeletionAfterInputLosses, KeepsThemAfterALongLoss) {
-  const std::string runs = delete_and_replay_rest(1100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "3200-3319"), "3220-3319");
-}
+TEST_P(DeletionAfterInputLosses, KeepsThemAfterALongLoss) { EXPECT_EQ(delete_and_replay_rest(1100), "3200-3319"); }
 
 TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
   const WallTime start_time = standby_.get_time();
@@ -157,11 +157,11 @@ TEST_P(DeletionOfCopies, KeepsSpooledRepetitionsOfASelectedPayload) {
   standby_.stop();
   ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time - 1s, start_time + 1s}).error);
   save_backlog();
+  resume_deletions(cluster_);
   const std::vector<PayloadId> payloads = replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).payloads;
   EXPECT_EQ(std::ranges::count(payloads, PayloadId{1, 50}), 1);
 }
 
-// An open bug: recurring payloads have no digests.
 TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
   const WallTime start_time = standby_.get_time();
   for (uint64_t index = 0; index < 500; ++index) {
@@ -172,14 +172,10 @@ TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
   standby_.stop();
   const DeletionResult deletion = cluster_.delete_packets({kFeed, start_time, times_[2000]});
   ASSERT_FALSE(deletion.error);
-  EXPECT_EQ(deletion.spool_warnings.size(), 1U);
   save_backlog();
-  const std::string runs = replay_payloads(cluster_).format_runs();
-  if (GetParam() < 0s) {
-    EXPECT_EQ(runs, "0-2199");
-  } else {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-2199"), "runs");
-  }
+  resume_deletions(cluster_);
+  EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-2199");
+  EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-2199");
 }
 
 TEST_P(DeletionOfCopies, ADryRunErasesNone) {

@@ -1,6 +1,6 @@
 // Seeded sequences of crashes, partitions, disk faults, deletions and replays, checked against a model. At most one
 // disk has lost data at any time.
-#include "tests/archive/test_cluster.h"
+#include "tests/archive/test_deletion.h"
 
 namespace feedrelay {
 namespace {
@@ -94,6 +94,8 @@ class FaultRun {
     }
     heal();
     const bool is_drained = cluster_.wait_until_saved(20s);
+    // The test's timestamps fall behind the clocks, so the deletions withhold later packets.
+    if (has_deletions_) release_holds(cluster_);
     const ReplayRecord replay = cluster_.replay();
     if (!ignores_syncs_) {
       EXPECT_TRUE(is_drained);

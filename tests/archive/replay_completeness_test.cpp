@@ -1,6 +1,7 @@
 // A replay is complete only on proof, and a deletion leaves nothing of its selection to be served.
 #include <gtest/gtest-spi.h>
 
+#include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -373,7 +374,7 @@ TEST_F(ReplayCompleteness, AReplacedPublisherDoesNotRestoreDeletedPayloads) {
   publish({&main_, &standby_}, 1500);
   const DeletionResult deletion = cluster_.delete_packets({kFeed, times_[500], times_[700]});
   ASSERT_FALSE(deletion.error);
-  EXPECT_EQ(deletion.doubts.size(), 1U);
+  EXPECT_EQ(deletion.open_problems.size(), 1U);
   main_.has_bulk_path = true;
   main_.stop();
   standby_.stop();
@@ -387,6 +388,8 @@ TEST_F(ReplayCompleteness, ADeletionCoversPacketsThatNoArchiveKnewOf) {
   ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[100], times_[300]}).error);
   set_connected(main_, true);
   main_.stop();
+  expect_replay({kFeed}, false, "0-99 300-599");
+  resume_deletions(cluster_);
   for (const bool is_restarted : {false, true}) {
     if (is_restarted) restart_archives();
     expect_replay({kFeed}, false, "0-99 300-599");
@@ -435,6 +438,7 @@ TEST_F(ReplayCompleteness, ADeletionKeepsLaterPacketsWhateverThePublishersClock)
     main_.start_epoch();
     publish(100);
     main_.stop();
+    resume_deletions(cluster_);
     expect_replay({kFeed}, true, "200-499");
     main_.start();
   }
@@ -467,6 +471,7 @@ TEST(DeletionScope, AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder) {
   cluster.archives[0].file_system->conditions = {};
   for (const size_t index : {0U, 1U}) cluster.start_archive(index);
   cluster.run_for(15s);
+  resume_deletions(cluster);
   for (size_t index = 0; index < 3; ++index) {
     EXPECT_EQ(cluster.count_stored_packets(index), 200U);
     EXPECT_TRUE(cluster.get_status(index).is_caught_up);
@@ -505,17 +510,19 @@ TEST(ReplayQuorum, ARestartWhileAnotherArchiveIsDownLeavesAReplayComplete) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record.is_complete()), "is_complete");
 }
 
-TEST_F(ReplayCompleteness, ADeletionFailsIfItsTimeLiesAmongUnsavedPackets) {
+TEST_F(ReplayCompleteness, ADeletionIsUnfinishedIfItsTimeLiesAmongUnsavedPackets) {
   publish(200);
   set_connected(main_, false);
   publish(400);
   main_.has_live_path = true;
   publish(200);
   const Selection selection{kFeed, times_[100], times_[400]};
-  EXPECT_TRUE(cluster_.delete_packets(selection).error);
+  EXPECT_EQ(cluster_.delete_packets(selection).open_problems.size(), 1U);
   set_connected(main_, true);
   main_.stop();
-  EXPECT_FALSE(cluster_.delete_packets(selection).error);
+  expect_replay({kFeed}, false, "0-99 400-799");
+  EXPECT_TRUE(resume_deletions(cluster_).open_problems.empty());
+  EXPECT_EQ(cluster_.count_stored_packets(0), 500U);
   expect_replay({kFeed}, false, "0-99 400-799");
 }
 

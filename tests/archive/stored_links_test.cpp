@@ -86,7 +86,7 @@ TEST_F(StoredLinks, AReplacedDiskGetsTheLineageFromItsPeer) {
   EXPECT_EQ(read_stored_marks(0, link.epoch).link.value().parent, link.parent);
 }
 
-TEST_F(StoredLinks, ARestartKnowsTheSpoolsIdTermAndPosition) {
+TEST_F(StoredLinks, ARestartKnowsTheSpoolsIdAndPosition) {
   publisher_.start();
   const EpochLink link = link_epoch(3);
   publish(300);
@@ -94,7 +94,6 @@ TEST_F(StoredLinks, ARestartKnowsTheSpoolsIdTermAndPosition) {
   EXPECT_FALSE(first.last_position);
   const SpoolHistory second = restart_publisher();
   EXPECT_EQ(second.spool_id, first.spool_id);
-  EXPECT_EQ(second.last_term, link.term);
   EXPECT_EQ(second.last_position, (StreamPosition{link.epoch, 300}));
 
   // Its log is empty at the kill.

@@ -118,13 +118,14 @@ TEST(Manifest, ReadsTheOrdersAndMarksOfVersion5) {
   const DeletionOrder order{.feed = "feed", .scope = DeletionScope{}, .payload_digests = {7}};
   struct Version5Manifest {
     DeletionOrder order;
-    EpochMarks marks{.published_end = 42, .offered_leads = {{1, 2s, 3s}}, .is_clock_lost = true};
+    EpochMarks marks{.published_end = 42};
 
     void visit_fields(MessageWriter& visit) {
       const std::vector<Deletion> empty_list;
-      visit(uint32_t{5}, empty_list, std::vector{order}, empty_list, uint32_t{1}, kStream);
-      marks.visit_version5_fields(visit);
-      visit(empty_list, empty_list);
+      visit(uint32_t{5}, empty_list, uint32_t{1}, order.feed, order.from, order.to, order.ranges, order.signature,
+            order.scope, order.payload_digests, empty_list, uint32_t{1}, kStream);
+      marks.visit_version3_fields(visit);
+      visit(std::vector<ClockLead>{{1, 2s, 3s}}, true, empty_list, empty_list);
     }
   };
   const Version5Manifest stored{order};

@@ -82,12 +82,8 @@ Environment TestCluster::make_host_environment(TestNetwork::Host& host, const Cr
 void TestCluster::start_archive(size_t index) {
   ArchiveHost& host = archives[index];
   const ArchiveOptions options{
-      [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); },
-      400'000,
-      ArchiveOptions{}.scrub_rate,
-      max_epochs_per_feed,
-      host.disk_ids,
-      host.boot_id};
+      [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
+      ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.disk_ids};
   Environment environment = make_host_environment(*host.host, host.credentials);
   environment.read_host_clock = [&host, offset = environment.get_start_offset()] {
     return HostClock{offset + host.clock_error};

@@ -53,7 +53,6 @@ class TestCluster {
     bool is_cut_off = false;
     DiskIds disk_ids;
     Duration clock_error{};
-    uint64_t boot_id = 1;  // Change it before a start, for a reboot.
   };
 
   // Archives take turns among three regions, and have two paths each. All are running.

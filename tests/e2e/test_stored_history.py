@@ -48,3 +48,10 @@ def test_replay_and_report_equal_those_of_the_release_that_recorded_the_sample(n
     wait_until(lambda: any(e["last_sequence"] == 99 for e in read_events(events_path, "saved")), "the spool is saved")
     assert network.stop_process("publisher") == 0
     assert replay_numbers(network) == expand_runs(expected["all_runs"])
+
+    # Only 7e57dec has extended a deletion to packets that no archive knew of.
+    command = ["delete", "--config", network.config_path, "--feed", "feed-0"]
+    result = run_feedrelay(*command, "--resume", "--yes")
+    assert result.stdout.endswith("deleted\n" if sample_name == "history-v3" else "is withheld\n")
+    run_feedrelay(*command, "--release", "--yes")
+    assert replay_numbers(network) == expand_runs(expected["all_runs"])
