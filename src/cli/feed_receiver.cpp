@@ -114,6 +114,7 @@ FeedSample FeedReceiver::create_sample(Instant now) {
     if (now - destination.unread_time < kGapMemory)
       sample.problems.push_back(fmt::format("output {} has no receiver", destination.index));
   }
+  sample.interim_report = subscriber_.create_interim_report();
   if (std::exchange(missed_count_, missed_count) != missed_count) gap_time_ = now;
   if (verdict_.decision != Decision::kAccepted)
     sample.problems.push_back("the subscription is not accepted: " + verdict_.reason);

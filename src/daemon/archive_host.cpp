@@ -63,6 +63,9 @@ std::vector<PublisherStatus> list_unaired_publishers(Instant now, const ArchiveS
   for (const ArchivedFeedStatus& feed : status.feeds) {
     for (const auto& [input, send_time, receive_time] : feed.unaired_inputs.list_offers(now)) {
       PublisherActivity activity{input.run_id, input.first_packet_time, input.last_packet_time, input.end_time};
+      activity.process_id = input.process_id;
+      activity.spool_id = input.spool_id;
+      activity.heard_time = send_time;
       activity.convert_times(send_time, receive_time);
       publishers.push_back({feed.name, input.end_time ? PublisherState::kStopped : PublisherState::kLost, activity});
     }

@@ -58,10 +58,13 @@ struct UnairedInput {
   std::optional<Instant> last_packet_time;
   std::optional<Instant> end_time;  // When the publisher declared the feed off air.
   bool is_standby = false;
+  // As in PublisherActivity.
+  uint64_t process_id = 0;
+  uint64_t spool_id = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, first_packet_time, last_packet_time, end_time, is_standby);
+    visit(run_id, first_packet_time, last_packet_time, end_time, is_standby, process_id, spool_id);
   }
 };
 

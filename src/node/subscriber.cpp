@@ -107,11 +107,14 @@ class Subscriber::State final : public SubscriberHost {
     review_time_ = expiry_check_time_ = now;
   }
 
+  std::optional<UnsentReport> create_interim_report() const {
+    if (is_closed_ || is_refused_ || (has_reachable_edge_ && !reporter_.has_overdue_spans())) return std::nullopt;
+    return reporter_.create_unsent_report(delivery_time_, environment_.get_wall_time(delivery_time_));
+  }
+
   void close() {
-    if (!std::exchange(is_closed_, true) && !is_refused_ && !has_reachable_edge_) {
-      if (auto unsent = reporter_.create_unsent_report(delivery_time_, environment_.get_wall_time(delivery_time_)))
-        resender_.add_report(std::move(*unsent));
-    }
+    if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
+    is_closed_ = true;
     send_final_report();
     for (const auto& peer : peers_) disconnect(peer->id);
   }
@@ -516,6 +519,7 @@ Subscriber::Subscriber(const Environment& environment, SubscriberOptions options
     : state_(std::make_unique<State>(environment, std::move(options), listener)) {}
 Subscriber::~Subscriber() = default;
 
+std::optional<UnsentReport> Subscriber::create_interim_report() const { return state_->create_interim_report(); }
 void Subscriber::close() { state_->close(); }
 void Subscriber::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
   state_->replace_gateways(now, std::move(gateways));

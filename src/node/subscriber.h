@@ -42,9 +42,11 @@ class Subscriber final : public Node {
   // Connects again with `credentials`, which must name the same holder. This is a failover: the subscription keeps its
   // admission, its releases and its delivery records.
   void replace_credentials(Instant now, Credentials credentials);
+  // What would be lost if the process died now: its spans, if no edge is reachable or no gateway acknowledges them.
+  std::optional<UnsentReport> create_interim_report() const;
   // Tells the edges that the subscription has ended.
   void close();
-  // After close: the earlier reports that are still unacknowledged, and this subscription's if no edge was reachable.
+  // After close: the earlier reports that are still unacknowledged, and the last interim one.
   const std::vector<UnsentReport>& get_unsent_reports() const;
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;

@@ -26,7 +26,8 @@ void UnairedInputTracker::update_input(Instant now, Duration timeout, const Publ
       now - std::max(request.acceptance_time, *activity.first_packet_time) > timeout) {
     // Without an acceptance there is no term, whose ID would name the run.
     const uint64_t run_id = activity.run_id != 0 ? activity.run_id : mix_bits(seed_);
-    input = UnairedInput{run_id, activity.first_packet_time, activity.last_packet_time, end_time, is_standby};
+    input = UnairedInput{run_id,     activity.first_packet_time,  activity.last_packet_time, end_time,
+                         is_standby, request.activity.process_id, request.activity.spool_id};
   } else if (is_standby && input && active_heard_time_ < input->last_packet_time) {
     // No publisher has followed this input, and the ingests accept no end from a standby.
     input->end_time = end_time;

@@ -93,6 +93,33 @@ def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):
     assert {gap["reason"] for gap in gaps if gap["cause"] == "output"} == {"no_receiver"}
 
 
+def test_a_subscriber_that_is_killed_while_cut_off_loses_no_released_byte(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    events_path = live_feed.events_path
+    for name in ("edge-1", "edge-2"):
+        network.stop_process(name, signal.SIGKILL)
+    wait_until(lambda: read_events(events_path, "signal_lost"), "it has released all that it held")
+    [report_path] = wait_until(lambda: list(network.directory.glob("holder.toml.*.report")), "it has stored its spans")
+    for _ in range(2):
+        change_time = report_path.stat().st_mtime_ns
+        wait_until(lambda: report_path.stat().st_mtime_ns != change_time, "it has stored them again")
+
+    # A second process must not end the running subscription.
+    other = Subscription(network, "other", profile_path=live_feed.profile_path).start_subscriber()
+    wait_until(lambda: "subscribing" in network.read_log("other"), "the second process runs")
+    network.stop_process("other")
+    network.stop_process("subscriber", signal.SIGKILL)
+    network.start_nodes("edge-1", "edge-2")
+    other.start_subscriber().wait_for_packets(1)
+    wait_until(lambda: read_totals(network, "holder")["gap_seconds_by_cause"]["network"] > 1, "the spans have arrived")
+    other.wait_for_packets(1000)
+    network.stop_process("other")
+    expected_bytes = live_feed.output_path.stat().st_size + other.output_path.stat().st_size
+    wait_until(lambda: read_totals(network, "holder")["released_bytes"] == expected_bytes, "the report has every byte")
+    assert not report_path.exists()
+
+
 def test_a_lost_feed_ends_when_both_publishers_have_exited_as_standbys(network, live_feed):
     network.start_nodes()
     command = ["publish", "--profile", network.grant_profile("venue", "--venue", "stadium"), "--feed", "feed-0"]
