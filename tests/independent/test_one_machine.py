@@ -2,21 +2,18 @@
 
 import os
 import random
-import signal
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 from verifier.checker import check_run
-from verifier.network_files import write_network_files
-from verifier.plan import NODE_ROLES, Fault, Feed, Machine, Plan, Replay, Subscription, save_plan
+from verifier.local_run import VERIFY, record_run
+from verifier.plan import Fault, Feed, Machine, Plan, Replay, Subscription
 from verifier.record import load_record
 
-VERIFY = Path(__file__).with_name("verify.py")
 PROGRAM = (
     Path(os.environ.get("FEEDRELAY_BIN_DIRECTORY", VERIFY.parents[2] / "build/release/bin")).resolve() / "feedrelay"
 )
+RECEIVER_LIBRARY = PROGRAM.with_name("libverifier_receiver.so")
 
 
 def make_plan(ip_prefix):
@@ -45,40 +42,10 @@ def make_plan(ip_prefix):
     return plan
 
 
-def record_run(plan, directory, reference):
-    save_plan(plan, directory / "plan.json")
-    write_network_files(plan, PROGRAM, directory / "network")
-
-    def start_command(*arguments):
-        command = [sys.executable, VERIFY, *arguments, "--record-dir", directory]
-        return subprocess.Popen(command, start_new_session=True)
-
-    processes = {"reference": start_command("reference", "--address", reference, "--start-in", "6")}
-    try:
-        for machine in plan.machines:
-            arguments = ["--machine", machine.name, "--reference", reference, "--plan", directory / "plan.json"]
-            arguments += ["--program", PROGRAM, "--network-dir", directory / "network"]
-            arguments += ["--receiver-library", PROGRAM.with_name("libverifier_receiver.so")]
-            arguments += ["--data-dir", directory, "--log-dir", directory]
-            arguments += ["--monitor", "normal" if machine.role == "client" else "off"]
-            processes[machine.name] = start_command("host", *arguments)
-        for machine in plan.machines:
-            if machine.role not in NODE_ROLES:
-                assert processes[machine.name].wait(timeout=120) == 0
-        for machine in plan.machines:
-            if machine.role in NODE_ROLES:
-                assert processes[machine.name].poll() is None, f"the verifier's process for {machine.name} has exited"
-    finally:
-        for process in processes.values():
-            if process.returncode is None:
-                os.killpg(process.pid, signal.SIGKILL)
-                process.wait()
-
-
 def test_promises_hold_through_process_and_disk_faults(tmp_path):
     ip_prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
     plan = make_plan(ip_prefix)
-    record_run(plan, tmp_path, f"{ip_prefix}.1:7000")
+    record_run(plan, PROGRAM, RECEIVER_LIBRARY, tmp_path, f"{ip_prefix}.1:7000", lambda machine: [])
 
     report = check_run(plan, load_record(tmp_path))
 

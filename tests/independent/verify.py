@@ -4,6 +4,7 @@
 import argparse
 import json
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 from verifier.checker import check_run
@@ -11,6 +12,8 @@ from verifier.clock import Clock, serve_reference_time
 from verifier.context import HostContext
 from verifier.generate import Workload, fill_plan
 from verifier.host import run_host
+from verifier.local_run import record_run
+from verifier.namespaces import REFERENCE_ADDRESS, NamespaceNetwork
 from verifier.network_files import write_network_files
 from verifier.plan import load_plan, save_plan
 from verifier.record import load_record, open_record_file
@@ -40,6 +43,15 @@ def run_host_command(options: argparse.Namespace) -> int:
     programs = (options.program, options.receiver_library.resolve())
     context = HostContext(plan, plan.get_machine(options.machine), Clock(), *programs, *directories, options.log_level)
     run_host(context, options.reference, options.user, options.snapshot_dir or options.data_dir, options.monitor)
+    return 0
+
+
+def run_namespaces_command(options: argparse.Namespace) -> int:
+    plan = load_plan(options.plan)
+    programs = (options.program.resolve(), options.receiver_library.resolve())
+    with ExitStack() as resources:
+        network = NamespaceNetwork(plan, resources)
+        record_run(plan, *programs, options.record_dir.resolve(), REFERENCE_ADDRESS, network.get_prefix)
     return 0
 
 
@@ -74,7 +86,6 @@ def parse_options() -> argparse.Namespace:
     host.set_defaults(run_command=run_host_command)
     host.add_argument("--machine", required=True)
     host.add_argument("--reference", type=parse_address, required=True, metavar="IP:PORT")
-    host.add_argument("--receiver-library", type=Path, required=True, help="the build's libverifier_receiver.so")
     host.add_argument("--data-dir", type=Path, required=True, help="a full_disk fault fills its file system")
     host.add_argument("--snapshot-dir", type=Path, help="holds the copy of an old disk (default: --data-dir)")
     host.add_argument("--log-dir", type=Path, required=True)
@@ -82,15 +93,21 @@ def parse_options() -> argparse.Namespace:
     host.add_argument("--user", help="the user that runs the node")
     host.add_argument("--monitor", choices=["off", "normal", "real-time"], default="off", help="the monitor's priority")
 
+    namespaces = commands.add_parser("namespaces", help="run all machines here, each in a network namespace")
+    namespaces.set_defaults(run_command=run_namespaces_command)
+
     check = commands.add_parser("check", help="check the record; exit with 1 on any violation")
     check.set_defaults(run_command=run_check_command)
 
-    for command in (plan, host):
+    for command in (plan, host, namespaces):
         command.add_argument("--program", type=Path, required=True, help="the feedrelay executable")
+    for command in (host, namespaces):
+        command.add_argument("--receiver-library", type=Path, required=True, help="the build's libverifier_receiver.so")
+    for command in (plan, host):
         command.add_argument("--network-dir", type=Path, required=True)
-    for command in (host, check):
+    for command in (host, namespaces, check):
         command.add_argument("--plan", type=Path, required=True)
-    for command in (reference, host, check):
+    for command in (reference, host, namespaces, check):
         command.add_argument("--record-dir", type=Path, required=True)
     return parser.parse_args()
 

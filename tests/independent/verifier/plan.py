@@ -23,6 +23,10 @@ class Machine:
     venue: str = ""
     port: int = 7000
     uplink_mbps: float = 0
+    # Only for runs in network namespaces: the link in each direction, and the cores in the syntax of taskset.
+    link_mbps: float = 1000
+    queue_ms: float = 50
+    cores: str = ""
 
     def get_path_port(self, path: int) -> int:
         return self.port + 2 * path
