@@ -17,10 +17,9 @@ bool is_selected(const Selection& selection, std::optional<WallTime> begin, std:
 // A replaced publisher goes on recording, which matters only to a deletion.
 bool may_continue(const Selection& selection, SurveyPurpose purpose, const MergedEpoch& epoch,
                   const EpochTimeline& timeline, EpochId id) {
-  const EpochMarks& marks = *epoch.knowledge.marks;
-  if (marks.has_ended || (epoch.is_deleted() && timeline.has_later_epoch(id))) return false;
+  if (epoch.knowledge.marks->has_ended || (epoch.is_deleted() && timeline.has_later_epoch(id))) return false;
   if (!selection.to && (selection.epoch || !timeline.has_later_epoch(id))) return false;
-  const WallTime begin = std::max(epoch.last_time, marks.published_time - kMaxInputHoldTime);
+  const WallTime begin = get_unknown_start(epoch);
   const bool is_unbounded = selection.epoch || purpose == SurveyPurpose::kDeletion;
   return is_selected(selection, begin, is_unbounded ? std::nullopt : timeline.find_next_start(id, begin));
 }
@@ -39,16 +38,26 @@ bool may_follow_unknown_epoch(const Selection& selection, const MergedEpochs& ep
   const MergedEpoch& epoch = epochs.at(stream);
   const EpochMarks& marks = *epoch.knowledge.marks;
   const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut();
+  const std::optional<EpochLink>& link = timeline.get_link(stream.epoch);
+  const std::optional<StreamPosition> parent = link ? link->parent : std::nullopt;
   const bool is_predecessor_unknown = marks.predecessor && !epochs.contains({stream.feed, *marks.predecessor});
-  const bool is_replaced_unknown = cut && cut->end > 0 && !epochs.contains({stream.feed, cut->epoch}) &&
-                                   cut->timestamp >= selection.from.value_or(WallTime{});
-  if (marks.is_offered && !is_predecessor_unknown && !is_replaced_unknown) return false;
+  const bool is_parent_unknown = parent && parent->end > 0 && !epochs.contains({stream.feed, parent->epoch}) &&
+                                 (cut ? cut->timestamp : epoch.first_time) >= selection.from.value_or(WallTime{});
+  if (marks.is_offered && !is_predecessor_unknown && !is_parent_unknown) return false;
   if (selection.epoch || epoch.starts_before_grant || epoch.knowledge.deleted.contains(epoch.published.begin))
     return false;
   return is_selected(selection, timeline.find_previous_end(stream.epoch), epoch.first_time);
 }
 
 }  // namespace
+
+bool is_open(const MergedEpoch& epoch) {
+  return epoch.knowledge.marks && !epoch.knowledge.marks->has_ended && !epoch.is_deleted();
+}
+
+WallTime get_unknown_start(const MergedEpoch& epoch) {
+  return std::max(epoch.last_time, epoch.knowledge.marks->published_time - kMaxInputHoldTime);
+}
 
 void add_doubts(const Selection& selection, SurveyPurpose purpose, const MergedEpochs& epochs,
                 const EpochTimeline& timeline, const StreamKey& stream, Listing& listing) {

@@ -2,68 +2,36 @@
 
 #include <algorithm>
 
-#include "archive/epoch_timeline.h"
-
 namespace feedrelay {
-namespace {
-
-// On each side of a time. It becomes a packet count by an epoch's mean rate.
-constexpr Duration kSearchRadius = 2 * MergeWindow::kSpan;
-constexpr double kMinSearchCount = 1024;
-constexpr double kMaxSearchCount = 32'768;
-
-bool has_concurrent_inputs(const ReplayPlan& plan) {
-  for (size_t later_index = 1; later_index < plan.inputs.size(); ++later_index) {
-    for (size_t index = 0; index < later_index; ++index) {
-      if (may_share_payloads(plan.inputs, index, later_index)) return true;
-    }
-  }
-  return false;
-}
-
-}  // namespace
-
-RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary) {
-  if (epoch.first_time - kSearchRadius > time || epoch.last_time + kSearchRadius < time) return {};
-  const double rate = static_cast<double>(epoch.published.get_size()) /
-                      to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
-  const auto count =
-      static_cast<uint64_t>(std::clamp(rate * to_seconds(kSearchRadius), kMinSearchCount, kMaxSearchCount));
-  const Sequence center = std::clamp(boundary.earlier_end, epoch.published.begin, epoch.published.end);
-  return epoch.held.get_intersection({{center - std::min(center, count), center + count}});
-}
 
 CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection,
                        const MergedEpochs& epochs, const std::vector<EpochRange>& selected)
-    : fetcher_(survey, timeout, true) {
+    : fetcher_(survey, timeout) {
   for (const auto& [epoch, range] : selected) selected_[epoch] = range;
   const EpochTimeline timeline(epochs, selection.feed);
   for (const auto& [time, boundary] :
        {std::pair(selection.from, &MergedEpoch::from), std::pair(selection.to, &MergedEpoch::to)}) {
     if (!time) continue;
-    std::map<EpochId, RangeSet> packets;
-    for (const auto& [stream, epoch] : epochs) {
-      if (RangeSet near = select_near_packets(epoch, *time, epoch.*boundary); !near.is_empty())
-        packets[stream.epoch] = std::move(near);
-    }
-    if (ReplayPlan plan = plan_merge(selection.feed, epochs, timeline, packets); has_concurrent_inputs(plan))
-      plans_.push_back(std::move(plan));
+    std::map<EpochId, SequenceRange> context;
+    for (const auto& [stream, epoch] : epochs) context[stream.epoch] = find_near_packets(epoch, *time, epoch.*boundary);
+    ReplayParts parts = plan_parts(epochs, timeline, {}, context);
+    if (parts.size() > 1 && parts.back().side) plans_.push_back(std::move(parts));
   }
 }
 
 Instant CopySearch::poll(Instant now) {
-  using Kind = StreamMerger::Step::Kind;
+  using Kind = ReplayAssembler::Step::Kind;
   while (!plans_.empty() && !result_) {
-    if (!merger_) merger_.emplace(plans_.front().inputs);
-    const StreamMerger::Step step = merger_->take_step();
+    if (!assembler_) assembler_.emplace(plans_.front());
+    const ReplayAssembler::Step step = assembler_->take_step();
     if (step.kind == Kind::kDone) {
-      merger_.reset();
+      assembler_.reset();
       plans_.pop_front();
     } else if (step.kind == Kind::kInputNeeded) {
-      if (const Instant deadline = read_part(now, step.input_index); deadline > now)
+      if (const Instant deadline = read_part(now, step.part_index); deadline > now)
         return std::min(deadline, fetcher_.send_requests(now));
-    } else if (step.kind == Kind::kPacket && is_selected(step.input_index, step.record.sequence)) {
-      for (const StreamMerger::Copy& copy : merger_->get_copies()) add_copy(copy);
+    } else if (step.kind == Kind::kDuplicate && is_selected(step.original_part_index, step.original_sequence)) {
+      add_copy(step);
     }
   }
   if (!result_) result_ = std::move(copies_);
@@ -71,29 +39,30 @@ Instant CopySearch::poll(Instant now) {
 }
 
 Instant CopySearch::read_part(Instant now, size_t part_index) {
-  const ReplayPart& part = plans_.front().parts[part_index];
+  const ReplayPart& part = plans_.front()[part_index];
   ReplayFetcher::Item item = fetcher_.take_item(now, part.stream, part.packets);
   if (const auto* wait = std::get_if<ReplayFetcher::Wait>(&item)) return wait->deadline;
   if (auto* run = std::get_if<PacketRun>(&item)) {
-    merger_->add_run(part_index, std::move(*run));
+    assembler_->add_run(part_index, std::move(*run));
   } else if (const auto* gap = std::get_if<ReplayFetcher::Gap>(&item)) {
     if (fetcher_.is_deleted(part.stream, gap->range.begin)) return now;
     result_ = make_error("packets {} to {} of epoch {} may be copies of selected ones, and no archive returns them",
                          gap->range.begin, gap->range.end - 1, static_cast<uint64_t>(part.stream.epoch));
   } else {
-    merger_->end_input(part_index);
+    assembler_->end_part(part_index);
   }
   return now;
 }
 
 bool CopySearch::is_selected(size_t part_index, Sequence sequence) const {
-  const auto range = selected_.find(plans_.front().parts[part_index].stream.epoch);
+  const auto range = selected_.find(plans_.front()[part_index].stream.epoch);
   return range != selected_.end() && range->second.contains(sequence);
 }
 
-void CopySearch::add_copy(const StreamMerger::Copy& copy) {
-  if (is_selected(copy.input_index, copy.sequence)) return;
-  const EpochId epoch = plans_.front().parts[copy.input_index].stream.epoch;
+void CopySearch::add_copy(const ReplayAssembler::Step& step) {
+  const PacketRecord& copy = step.record;
+  if (is_selected(step.part_index, copy.sequence)) return;
+  const EpochId epoch = plans_.front()[step.part_index].stream.epoch;
   const auto is_found = [&](const Copies& found) {
     return found.epoch == epoch && found.range.contains(copy.sequence);
   };

@@ -4,12 +4,12 @@
 
 #include <deque>
 
+#include "archive/replay_assembler.h"
 #include "archive/replay_fetcher.h"
-#include "archive/replay_plan.h"
 
 namespace feedrelay {
 
-// Merges the epochs around both times as a replay does, from the digests of their payloads.
+// Assembles the epochs around both times as a replay does.
 class CopySearch {
  public:
   // Consecutive packets of one epoch that a replay leaves out, because it returns a selected packet for each.
@@ -33,19 +33,16 @@ class CopySearch {
 
  private:
   bool is_selected(size_t part_index, Sequence sequence) const;
-  void add_copy(const StreamMerger::Copy& copy);
+  void add_copy(const ReplayAssembler::Step& step);
   Instant read_part(Instant now, size_t part_index);
 
   ReplayFetcher fetcher_;
   std::map<EpochId, SequenceRange> selected_;
-  std::deque<ReplayPlan> plans_;  // One per time. `merger_` reads the first.
-  std::optional<StreamMerger> merger_;
+  std::deque<ReplayParts> plans_;  // One per time. `assembler_` reads the first.
+  std::optional<ReplayAssembler> assembler_;
   std::vector<Copies> copies_;
   std::map<EpochId, size_t> last_copy_indexes_;  // Into `copies_`.
   std::optional<Result<std::vector<Copies>>> result_;
 };
-
-// The held packets of `epoch` around `time`, among which a replay looks for copies. `boundary` is that of `time`.
-RangeSet select_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary);
 
 }  // namespace feedrelay

@@ -73,6 +73,17 @@ MergedEpochs merge_replies(const ListReplies& replies) {
     epoch.published.end = std::max(epoch.published.end, std::min(cut->end, kEndOfSequences));
     epoch.last_time = std::max(epoch.last_time, cut->timestamp);
   }
+  for (const auto& [stream, child] : epochs) {
+    const std::optional<EpochLink> link = child.knowledge.marks ? child.knowledge.marks->link : std::nullopt;
+    const auto parent = link && link->parent ? epochs.find({stream.feed, link->parent->epoch}) : epochs.end();
+    if (parent == epochs.end() || parent->second.published.is_empty()) continue;
+    MergedEpoch& epoch = parent->second;
+    if (link->parent->end <= epoch.published.end) continue;
+    epoch.published.end = std::min(link->parent->end, kEndOfSequences);
+    const Duration offset = std::clamp(link->clock_offset, kLongAgo.time_since_epoch(), kNever.time_since_epoch());
+    epoch.last_time =
+        std::max(epoch.last_time, std::min(child.first_time - offset, WallTime{kNever.time_since_epoch()}));
+  }
   return epochs;
 }
 

@@ -6,7 +6,7 @@
 namespace feedrelay {
 namespace {
 
-// How far ahead of the output packets are requested: 87 MB. At 3% loss a reply is complete only after about four round
+// How far ahead all readers together request packets: 87 MB. At 3% loss a reply is complete only after about four round
 // trips, so this allows 140 MB/s across an ocean.
 constexpr uint64_t kWindowPackets = kMaxOutstandingFetches * kMaxFetchPackets;
 // How often to ask for packets whose slots have not come. Archives release them in blocks of this length.
@@ -42,18 +42,14 @@ RangeSet ReplayFetcher::Reader::find_holes() const {
   return holes;
 }
 
-ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout, bool needs_digests)
-    : survey_(survey),
-      timeout_(timeout),
-      needs_digests_(needs_digests),
-      sources_(survey.get_archive_count()),
-      preference_(sources_.size()) {
+ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout)
+    : survey_(survey), timeout_(timeout), sources_(survey.get_archive_count()), preference_(sources_.size()) {
   std::iota(preference_.begin(), preference_.end(), 0);
 }
 
 ReplayFetcher::Item ReplayFetcher::take_item(Instant now, const StreamKey& stream, const RangeSet& packets) {
   read_listings(now);
-  const auto [entry, is_new] = readers_.try_emplace(stream);
+  const auto [entry, is_new] = readers_.try_emplace({stream, packets.get_bounds().begin});
   Reader& reader = entry->second;
   if (is_new) {
     reader = {
@@ -71,22 +67,34 @@ ReplayFetcher::Item ReplayFetcher::take_item(Instant now, const StreamKey& strea
   return run;
 }
 
+const ReplayFetcher::StreamLimits& ReplayFetcher::get_limits(const StreamKey& stream) const {
+  static const StreamLimits kNoLimits;
+  const auto found = limits_.find(stream);
+  return found != limits_.end() ? found->second : kNoLimits;
+}
+
 bool ReplayFetcher::is_deleted(const StreamKey& stream, Sequence sequence) const {
-  const auto deleted = deleted_.find(stream);
-  return deleted != deleted_.end() && deleted->second.contains(sequence);
+  return get_limits(stream).deleted.contains(sequence);
+}
+
+bool ReplayFetcher::is_unavailable(const StreamKey& stream, Sequence sequence) const {
+  const StreamLimits& limits = get_limits(stream);
+  return limits.deleted.contains(sequence) || limits.withheld.contains(sequence);
 }
 
 ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& stream, Reader& reader) {
   const Sequence begin = reader.remaining.get_bounds().begin;
-  const bool is_hole_deleted = is_deleted(stream, begin);
-  const RangeSet holes = is_hole_deleted ? reader.missing.get_intersection(deleted_.at(stream)) : reader.find_holes();
+  const StreamLimits& limits = get_limits(stream);
+  const bool is_final = is_unavailable(stream, begin);
+  const RangeSet holes =
+      is_final ? reader.missing.get_intersection(is_deleted(stream, begin) ? limits.deleted : limits.withheld)
+               : reader.find_holes();
   if (!holes.contains(begin)) return Wait{kNever};
   const bool may_be_filled = reader.is_recording || survey_.get_replies().size() < sources_.size() ||
                              std::ranges::any_of(reader.supplies, [&](const Supply& supply) {
                                return supply.held.contains(begin) || supply.requested.contains(begin);
                              });
-  if (!is_hole_deleted && may_be_filled && now < reader.change_time + timeout_)
-    return Wait{reader.change_time + timeout_};
+  if (!is_final && may_be_filled && now < reader.change_time + timeout_) return Wait{reader.change_time + timeout_};
   const SequenceRange gap = *holes.find_next(begin);
   reader.remaining.remove(gap);
   reader.missing.remove(gap);
@@ -95,13 +103,16 @@ ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& strea
 
 void ReplayFetcher::read_listings(Instant now) {
   if (std::exchange(reply_version_, survey_.get_reply_version()) == survey_.get_reply_version()) return;
+  // A hold can be lifted.
+  for (auto& [stream, limits] : limits_) limits.withheld.clear();
   for (const auto& [name, reply] : survey_.get_replies()) {
     for (const ListedStream& listed : reply.streams) {
       const RangeSet& deleted = listed.summary.knowledge.deleted;
-      if (!deleted.is_empty()) deleted_[listed.summary.stream].add(deleted);
+      if (!deleted.is_empty()) limits_[listed.summary.stream].deleted.add(deleted);
+      if (!listed.withheld.is_empty()) limits_[listed.summary.stream].withheld.add(listed.withheld);
     }
   }
-  for (auto& [stream, reader] : readers_) read_listings(now, stream, reader);
+  for (auto& [key, reader] : readers_) read_listings(now, key.first, reader);
 }
 
 void ReplayFetcher::read_listings(Instant now, const StreamKey& stream, Reader& reader) {
@@ -119,7 +130,8 @@ void ReplayFetcher::read_listings(Instant now, const StreamKey& stream, Reader& 
     // An archive whose disk hangs still lists its packets, and would be asked for them forever.
     if (sources_[index].stalled_time >= timeout_) continue;
     supply.held = listed->summary.held;
-    if (deleted_.contains(stream)) supply.held.remove(deleted_.at(stream));
+    supply.held.remove(get_limits(stream).deleted);
+    supply.held.remove(get_limits(stream).withheld);
   }
   const uint64_t hole_size = reader.find_holes().count_members();
   if (hole_size < std::exchange(reader.hole_size, hole_size)) reader.change_time = now;
@@ -135,11 +147,13 @@ void ReplayFetcher::process_reply(Instant now, size_t archive_index, Bytes messa
                          ? std::max(source.idle_time - measure_span(result->runs) / 2, Duration{})
                          : Duration{};
   source.is_slow &= source.idle_time > 0s;
-  if (readers_.contains(result->request.stream)) add_result(now, archive_index, std::move(*result));
+  // Readers of one stream do not interleave.
+  const auto next = readers_.upper_bound({result->request.stream, result->request.range.begin});
+  if (next != readers_.begin() && std::prev(next)->first.first == result->request.stream)
+    add_result(now, archive_index, std::prev(next)->second, std::move(*result));
 }
 
-void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult result) {
-  Reader& reader = readers_.at(result.request.stream);
+void ReplayFetcher::add_result(Instant now, size_t archive_index, Reader& reader, FetchResult result) {
   Supply& supply = reader.supplies[archive_index];
   supply.requested.remove(result.request.range);
   for (PacketRun& run : result.runs) {
@@ -156,7 +170,8 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult re
         now < reader.retry_time ? std::min(reader.withheld_begin, result.withheld.begin) : result.withheld.begin;
     reader.retry_time = now + kWithheldRetryInterval;
   }
-  // Packets from before the grant are not selected. The range may start in a hole that was filled with such packets.
+  if (result.granted_begin > get_granted_begin(result.request.stream))
+    limits_[result.request.stream].granted_begin = result.granted_begin;
   const RangeSet ungranted = reader.missing.get_intersection({{0, result.granted_begin}});
   reader.remaining.remove(ungranted);
   reader.missing.remove(ungranted);
@@ -168,7 +183,7 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, FetchResult re
 void ReplayFetcher::cancel_requests(Instant now, size_t archive_index) {
   sources_[archive_index].client.cancel_requests();
   sources_[archive_index].idle_start.reset();
-  for (auto& [stream, reader] : readers_) {
+  for (auto& [key, reader] : readers_) {
     reader.supplies[archive_index] = {};
     reader.change_time = now;
   }
@@ -180,8 +195,8 @@ Instant ReplayFetcher::send_requests(Instant now) {
   for (size_t index = 0; index < sources_.size(); ++index) {
     if (BulkChannel* const channel = survey_.get_link(index).find_channel()) review_source(now, index, *channel);
   }
-  for (auto& [stream, reader] : readers_) {
-    request_packets(now, stream, reader);
+  for (auto& [key, reader] : readers_) {
+    request_packets(now, key.first, reader);
     if (now < reader.retry_time) deadline = std::min(deadline, reader.retry_time);
   }
   return deadline;
@@ -205,7 +220,7 @@ void ReplayFetcher::review_source(Instant now, size_t archive_index, BulkChannel
 }
 
 void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader& reader) {
-  const Sequence end = find_window_end(reader.remaining, kWindowPackets);
+  const Sequence end = find_window_end(reader.remaining, std::max(kWindowPackets / readers_.size(), kMaxFetchPackets));
   RangeSet unassigned = reader.missing;
   if (now < reader.retry_time) unassigned.remove(SequenceRange{reader.withheld_begin, kEndOfSequences});
   for (size_t index = 0; index < sources_.size(); ++index) {
@@ -222,8 +237,7 @@ void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader
     unassigned.remove(supply.held.get_difference(supply.failed));
     while (!needed.is_empty() && needed.get_bounds().begin < end &&
            client.get_outstanding_count() < kMaxOutstandingFetches) {
-      const SequenceRange range =
-          client.send_request(now, *channel, stream, needed.get_ranges().front(), needs_digests_);
+      const SequenceRange range = client.send_request(now, *channel, stream, needed.get_ranges().front());
       needed.remove(range);
       supply.requested.add(range);
     }

@@ -19,14 +19,20 @@ class ReplayFetcher {
   struct End {};
   using Item = std::variant<PacketRun, Gap, Wait, End>;
 
-  // A hole that may still be filled is waited for until nothing has changed for `timeout`. `needs_digests` is that of
-  // FetchRequest.
-  ReplayFetcher(RecordingSurvey& survey, Duration timeout, bool needs_digests = false);
+  // A hole that may still be filled is waited for until nothing has changed for `timeout`.
+  ReplayFetcher(RecordingSurvey& survey, Duration timeout);
 
-  // The first call for `stream` starts to fetch `packets`. After End, the next call starts again.
+  // The first call starts to fetch `packets`. After End, the next call starts again. Sets of one stream that are read
+  // at the same time have disjoint bounds.
   Item take_item(Instant now, const StreamKey& stream, const RangeSet& packets);
   // True if any archive has ever said so, even one that has been lost since.
   bool is_deleted(const StreamKey& stream, Sequence sequence) const;
+  // True if the packet is deleted or withheld.
+  bool is_unavailable(const StreamKey& stream, Sequence sequence) const;
+  // The packets that an archive withholds until a deletion is resolved.
+  const RangeSet& get_withheld(const StreamKey& stream) const { return get_limits(stream).withheld; }
+  // An archive has said that the earlier packets are from before the grant. take_item skips them.
+  Sequence get_granted_begin(const StreamKey& stream) const { return get_limits(stream).granted_begin; }
   // Returns when to call it again.
   Instant send_requests(Instant now);
 
@@ -40,6 +46,11 @@ class ReplayFetcher {
     RangeSet held;  // By its newest listing, less what it has failed to return since.
     RangeSet requested;
     RangeSet failed;  // Listed, and yet not returned. They are requested again, and do not prolong the wait.
+  };
+  struct StreamLimits {
+    RangeSet deleted;
+    RangeSet withheld;
+    Sequence granted_begin = 0;
   };
   struct Reader {
     RangeSet remaining;  // Not taken yet.
@@ -62,20 +73,20 @@ class ReplayFetcher {
     bool is_slow = false;
   };
 
+  const StreamLimits& get_limits(const StreamKey& stream) const;
   void read_listings(Instant now);
   void read_listings(Instant now, const StreamKey& stream, Reader& reader);
   Item take_hole(Instant now, const StreamKey& stream, Reader& reader);
-  void add_result(Instant now, size_t archive_index, FetchResult result);
+  void add_result(Instant now, size_t archive_index, Reader& reader, FetchResult result);
   void review_source(Instant now, size_t archive_index, BulkChannel& channel);
   void request_packets(Instant now, const StreamKey& stream, Reader& reader);
 
   RecordingSurvey& survey_;
   const Duration timeout_;
-  const bool needs_digests_;
   std::vector<Source> sources_;
   std::vector<size_t> preference_;  // Archive indexes. One that is slow or stalls moves to the end.
-  std::map<StreamKey, Reader> readers_;
-  std::map<StreamKey, RangeSet> deleted_;
+  std::map<std::pair<StreamKey, Sequence>, Reader> readers_;  // By their first packets.
+  std::map<StreamKey, StreamLimits> limits_;
   std::optional<uint64_t> reply_version_;
 };
 

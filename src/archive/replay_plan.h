@@ -1,32 +1,44 @@
-// Decides which packets a replay reads from each epoch, and which missing ones are gaps.
+// Decides which packets a replay reads from each segment of the chain and from each side range.
 #pragma once
 
-#include "archive/epoch_timeline.h"
+#include "archive/epoch_chain.h"
 #include "archive/listing.h"
-#include "archive/stream_merger.h"
 
 namespace feedrelay {
 
 struct ReplayPart {
   StreamKey stream;
-  RangeSet packets;  // Each is returned, left out by the merger, or reported as a gap.
-  // From its timestamps to the common time axis. Not set if the epoch never aired.
-  std::optional<Duration> aired_shift{};
+  // Each of these is returned, a duplicate, an alternate, or missing. The times of the selection apply too.
+  SequenceRange selected;
+  RangeSet packets;     // To read: the selected ones that are worth waiting for, and their context.
+  Duration shift{};     // From its timestamps to the common time axis.
+  WallTime start_time;  // A lower bound, on the common axis.
+  RangeSet encoder_switches;
+  // Of a segment.
+  Sequence first_sequence = 0;
+  EpochJoin join = EpochJoin::kNewStream;
+  std::optional<SideRange> side;
 };
 
-// Both have one element per epoch, in the order in which the epochs started.
-struct ReplayPlan {
-  std::vector<ReplayPart> parts;
-  std::vector<MergeInput> inputs;
-  // The selected times, as in AirTime and on the common axis, at which a replaced epoch may have unsaved packets.
-  RangeSet replaced_spool_times{};
-};
+// The chain's segments in order, and then the side ranges by precedence.
+using ReplayParts = std::vector<ReplayPart>;
 
-// Reads `packets` of each epoch. `timeline` is that of `epochs` and `feed`.
-ReplayPlan plan_merge(const std::string& feed, const MergedEpochs& epochs, const EpochTimeline& timeline,
-                      const std::map<EpochId, RangeSet>& packets);
+// Selects `ranges`, and reads the held packets of `context` too, to find the duplicates at the selection's ends.
+// `timeline` is that of `epochs`, which has only one feed.
+ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline,
+                       const std::map<EpochId, SequenceRange>& ranges, const std::map<EpochId, SequenceRange>& context);
 
-// A selection that names an epoch gets all of it.
-ReplayPlan plan_replay(const Selection& selection, const Listing& listing, const ListReplies& replies);
+// True if the selection names an epoch or a sequence range. It then gets those packets, whatever the chain.
+inline bool names_packets(const Selection& selection) {
+  return selection.epoch || selection.first_sequence || selection.last_sequence;
+}
+
+// `listing` has an epoch.
+ReplayParts plan_replay(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
+                        const EpochTimeline& timeline);
+
+// The packets of `epoch` around `time` among which another epoch's packets of that time may have duplicates.
+// `boundary` is that of `time`.
+SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary);
 
 }  // namespace feedrelay

@@ -21,7 +21,7 @@
 namespace feedrelay {
 namespace {
 
-constexpr uint64_t kMaxLoggedGaps = 20;
+constexpr uint64_t kMaxLoggedRanges = 20;
 
 struct ReplayArguments {
   std::string profile_path;
@@ -94,10 +94,18 @@ class ReplaySession final : private ReplayListener {
     return kNever;
   }
 
+  void on_source(const PacketHeader& header, const ReplaySource& source) override {
+    EventFields fields = describe_packet(header);
+    if (source.join) fields["join"] = get_join_name(*source.join);
+    if (source.has_aired) fields["aired"] = *source.has_aired;
+    setup_.events.write_event("started", fields);
+  }
+
+  void on_discontinuity(const PacketHeader& header) override {
+    setup_.events.write_event("discontinuity", describe_packet(header));
+  }
+
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override {
-    if (std::exchange(epoch_, header.epoch) != header.epoch) {
-      setup_.events.write_event("started", describe_packet(header));
-    }
     if (!first_timestamp_) first_timestamp_ = header.timestamp;
     last_timestamp_ = header.timestamp;
     setup_.output->write(now, payload);
@@ -107,9 +115,33 @@ class ReplaySession final : private ReplayListener {
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override {
     setup_.events.write_event("gap", describe_range(epoch, range));
     progress_.add_packets(now, range.get_size(), 0);
-    if (++gap_count_ > kMaxLoggedGaps) return;
+    log_range("gap", epoch, range);
+  }
+
+  void on_deletion_pending(EpochId epoch, SequenceRange range) override {
+    setup_.events.write_event("deletion_pending", describe_range(epoch, range));
+    log_range("withheld for a deletion", epoch, range);
+  }
+
+  void on_alternate(const Alternate& alternate) override {
+    EventFields fields = describe_range(alternate.epoch, alternate.range);
+    fields["reason"] = get_reason_name(alternate.reason);
+    setup_.events.write_event("alternate", fields);
+    if (alternate.reason != AlternateReason::kStuffing)
+      log_range(fmt::format("alternate ({})", get_reason_name(alternate.reason)), alternate.epoch, alternate.range);
+  }
+
+  void on_fork(EpochId epoch, SequenceRange range, EpochId chain_epoch) override {
+    EventFields fields = describe_range(epoch, range);
+    fields["chain_epoch"] = static_cast<uint64_t>(chain_epoch);
+    setup_.events.write_event("fork", fields);
+    log_range(fmt::format("on air beside epoch {}", static_cast<uint64_t>(chain_epoch)), epoch, range);
+  }
+
+  void log_range(std::string_view label, EpochId epoch, SequenceRange range) {
+    if (++logged_range_count_ > kMaxLoggedRanges) return;
     progress_.clear_line();
-    spdlog::warn("gap: packets {} to {} of epoch {}", range.begin, range.end - 1, static_cast<uint64_t>(epoch));
+    spdlog::warn("{}: packets {} to {} of epoch {}", label, range.begin, range.end - 1, static_cast<uint64_t>(epoch));
   }
 
   void on_finished(Instant /*now*/, const ReplayResult& result) override {
@@ -126,6 +158,16 @@ class ReplaySession final : private ReplayListener {
     setup_.events.write_event("incomplete", fields);
     spdlog::warn("interrupted: the output is incomplete{}", is_renamed ? ", and was renamed to " + *partial_path : "");
     return partial_path ? ExitStatus::kSuccess : report_failure(ExitStatus::kIncompleteReplay, partial_path.error());
+  }
+
+  EventFields describe_result() const {
+    EventFields fields{{"saved", result_.saved_count},
+                       {"packets", result_.packet_count},
+                       {"duplicates", result_.duplicate_count},
+                       {"alternates", result_.alternate_count},
+                       {"open_epochs", result_.open_epochs}};
+    if (!result_.problems.empty()) fields["problems"] = result_.problems;
+    return fields;
   }
 
   ExitStatus report_outcome() {
@@ -149,7 +191,7 @@ class ReplaySession final : private ReplayListener {
     const std::string problems = fmt::format("{}", fmt::join(result_.problems, "; "));
     switch (result_.outcome) {
       case ReplayOutcome::kComplete:
-        setup_.events.write_event("complete", {{"packets", result_.packet_count}});
+        setup_.events.write_event("complete", describe_result());
         return ExitStatus::kSuccess;
       case ReplayOutcome::kRefused:
         setup_.events.write_event("refused", {{"reason", "not_authorized"}});
@@ -160,7 +202,7 @@ class ReplaySession final : private ReplayListener {
       case ReplayOutcome::kIncomplete:
         break;
     }
-    setup_.events.write_event("incomplete", {{"problems", result_.problems}});
+    setup_.events.write_event("incomplete", describe_result());
     return report_failure(ExitStatus::kIncompleteReplay, {"incomplete: " + problems});
   }
 
@@ -170,10 +212,9 @@ class ReplaySession final : private ReplayListener {
   ReplayResult result_;
   Result<> written_;
   bool is_interrupted_ = false;
-  std::optional<EpochId> epoch_;
   std::optional<WallTime> first_timestamp_;
   WallTime last_timestamp_;
-  uint64_t gap_count_ = 0;
+  uint64_t logged_range_count_ = 0;
 };
 
 Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
@@ -239,7 +280,9 @@ CommandAction define_command(CLI::App& command) {
   add_selection_options(command, arguments->selection);
   command.add_flag("--keyframe", arguments->starts_at_keyframe, "Start at the last keyframe at or before --from")
       ->needs("--from");
-  command.add_option("--events", arguments->events_path, "Append gaps and the outcome to this file as JSON Lines")
+  command
+      .add_option("--events", arguments->events_path,
+                  "Append gaps, alternates and the outcome to this file as JSON Lines")
       ->type_name("FILE");
   add_interface_option(command, arguments->interfaces);
   command.footer(

@@ -1,16 +1,15 @@
-// Merges of streams whose payloads recur: stuffing, tables and loops.
+// Replay of streams whose payloads recur: stuffing, tables and loops.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
 
-#include "archive/stream_merger.h"
 #include "base/random.h"
+#include "tests/archive/test_assembly.h"
 
 namespace feedrelay {
 namespace {
 
-constexpr WallTime kStartTime{1h};
 constexpr size_t kPacketsPerSecond = 1000;
 constexpr Duration kInterval = Duration{1s} / kPacketsPerSecond;
 constexpr size_t kStreamSize = 30 * kPacketsPerSecond;
@@ -54,8 +53,8 @@ struct Recording {
     WallTime time;
     for (int64_t index = 0; index < std::ssize(stream); ++index) {
       const auto arrival_index = burst.contains(index) ? static_cast<int64_t>(burst.end) : index;
-      time =
-          std::max(time, kStartTime + latency + arrival_index * kInterval + random.draw_duration(0s, max_jitter + 1ns));
+      time = std::max(
+          time, kAssemblyStartTime + latency + arrival_index * kInterval + random.draw_duration(0s, max_jitter + 1ns));
       timestamps.push_back(time);
     }
     return timestamps;
@@ -63,44 +62,23 @@ struct Recording {
 };
 
 // `replaced` has aired below `cut_end`, and `successor` wholly.
-Stream merge_takeover(Random& random, const Recording& replaced, size_t cut_end, const Recording& successor,
-                      bool is_seamless) {
+Stream replay_takeover(Random& random, const Recording& replaced, size_t cut_end, const Recording& successor,
+                       bool is_seamless) {
   const std::array recordings{&replaced, &successor};
   const std::array timestamps{replaced.draw_timestamps(random), successor.draw_timestamps(random)};
-  std::vector<MergeInput> inputs;
+  std::vector<TestRecording> epochs(2);
   for (size_t index = 0; index < 2; ++index) {
-    const SequenceRange bounds = recordings[index]->indexes.get_bounds();
-    inputs.push_back({.start_time = timestamps[index][bounds.begin], .end_time = timestamps[index][bounds.end - 1]});
-  }
-  inputs[0].air_time = {AirTime::make_range(inputs[0].start_time, timestamps[0][cut_end - 1])};
-  inputs[1].air_time = {AirTime::make_range(inputs[1].start_time, inputs[1].end_time)};
-  inputs[0].rival_air_time = inputs[1].air_time.get_difference(inputs[0].air_time);
-  inputs[1].replaced_index = 0;
-  if (is_seamless) inputs[1].seamless_cut = {cut_end, cut_end, timestamps[0][cut_end - 1] - timestamps[1][cut_end - 1]};
-
-  std::array remaining{replaced.indexes, successor.indexes};
-  StreamMerger merger(inputs);
-  Stream output;
-  using Kind = StreamMerger::Step::Kind;
-  for (StreamMerger::Step step = merger.take_step(); step.kind != Kind::kDone; step = merger.take_step()) {
-    const size_t index = step.input_index;
-    if (step.kind == Kind::kPacket) output.push_back(load_integer<uint64_t>(step.record.payload.data()));
-    if (step.kind != Kind::kInputNeeded) continue;
-    if (remaining[index].is_empty()) {
-      merger.end_input(index);
-      continue;
+    for (const SequenceRange& range : recordings[index]->indexes.get_ranges()) {
+      for (Sequence sequence = range.begin; sequence < range.end; ++sequence) {
+        epochs[index].packets.push_back(
+            {sequence, timestamps[index][sequence], make_number_payload(recordings[index]->stream[sequence])});
+      }
     }
-    const SequenceRange first = remaining[index].get_ranges().front();
-    PacketRun run;
-    for (Sequence sequence = first.begin; sequence < std::min(first.end, first.begin + 100); ++sequence) {
-      Buffer payload(sizeof(uint64_t));
-      store_integer<uint64_t>(payload.data(), recordings[index]->stream[sequence]);
-      run.append({sequence, timestamps[index][sequence], false, payload});
-    }
-    remaining[index].remove(run.get_range());
-    merger.add_run(index, std::move(run));
   }
-  return output;
+  epochs[0].link_as_root();
+  epochs[1].link_to_parent(0, cut_end, is_seamless ? EpochJoin::kExact : EpochJoin::kNewStream,
+                           is_seamless ? timestamps[1][cut_end - 1] - timestamps[0][cut_end - 1] : 0s);
+  return assemble_recordings(epochs).list_numbers();
 }
 
 void expect_same_stream(const Stream& output, const Stream& expected) {
@@ -120,8 +98,8 @@ class RecurringPayloads : public testing::TestWithParam<uint64_t> {
                                     RangeSet{{0, overlap_end}, {tail_begin, tail_begin + kPacketsPerSecond}}}) {
       SCOPED_TRACE(fmt::format("cut {}, {} ranges up to {}, jitter {} s", cut_end_, indexes.get_ranges().size(),
                                indexes.get_bounds().end, to_seconds(max_jitter)));
-      expect_same_stream(merge_takeover(random_, {stream, indexes, 0s, max_jitter}, cut_end_,
-                                        {stream, {{cut_end_, kStreamSize}}, latency, max_jitter}, true),
+      expect_same_stream(replay_takeover(random_, {stream, indexes, 0s, max_jitter}, cut_end_,
+                                         {stream, {{cut_end_, kStreamSize}}, latency, max_jitter}, true),
                          stream);
     }
   }
@@ -145,14 +123,16 @@ TEST_P(RecurringPayloads, ALateTakeoverKeepsEveryPassOfALoop) {
   Stream expected = slice_stream(stream, 0, cut_end);
   std::ranges::copy(slice_stream(stream, start, kStreamSize), std::back_inserter(expected));
   expect_same_stream(
-      merge_takeover(random_, {stream, {{0, cut_end}}}, cut_end, {stream, {{start, kStreamSize}}}, false), expected);
+      replay_takeover(random_, {stream, {{0, cut_end}}}, cut_end, {stream, {{start, kStreamSize}}}, false), expected);
 }
 
+// The successor's first payload has not aired, and the replaced epoch has it too, with an earlier timestamp.
 TEST_P(RecurringPayloads, ALateTakeoverWithALaterInputReturnsAConstantRateStreamOnce) {
   const Stream stream = make_constant_rate_stream(random_, 0);
   const size_t start = (cut_end_ - random_.draw_index(kPacketsPerSecond)) / 40 * 40;
   const Recording successor{stream, {{start, kStreamSize}}, random_.draw_duration(1s, 5s), 2ms};
-  expect_same_stream(merge_takeover(random_, {stream, {{0, cut_end_}}, 0s, 2ms}, cut_end_, successor, false), stream);
+  expect_same_stream(
+      replay_takeover(random_, {stream, {{0, cut_end_ + 200}}, 0s, 2ms}, start - start / 10, successor, false), stream);
 }
 
 // The socket buffer may hold only the start of the burst.
@@ -161,8 +141,8 @@ TEST_P(RecurringPayloads, TheBurstOfAPausedPublisherIsReturnedOnce) {
   const size_t pause_begin = cut_end_ + random_.draw_index(2) * random_.draw_index(100);
   const SequenceRange burst{pause_begin, pause_begin + 500 + random_.draw_index(8 * kPacketsPerSecond)};
   for (const size_t end : {burst.begin + 400, burst.end + 200}) {
-    expect_same_stream(merge_takeover(random_, {stream, {{0, end}}, 0s, 0s, burst}, cut_end_,
-                                      {stream, {{cut_end_, kStreamSize}}}, true),
+    expect_same_stream(replay_takeover(random_, {stream, {{0, end}}, 0s, 0s, burst}, cut_end_,
+                                       {stream, {{cut_end_, kStreamSize}}}, true),
                        stream);
   }
 }
@@ -170,8 +150,8 @@ TEST_P(RecurringPayloads, TheBurstOfAPausedPublisherIsReturnedOnce) {
 TEST_P(RecurringPayloads, AnEpochThatBeginsWithABurstIsReturnedOnce) {
   const Stream stream = make_constant_rate_stream(random_, 0);
   const SequenceRange burst{cut_end_, cut_end_ + 500 + random_.draw_index(4 * kPacketsPerSecond)};
-  expect_same_stream(merge_takeover(random_, {stream, {{0, kStreamSize}}}, kStreamSize,
-                                    {stream, {{burst.begin, burst.end + 200}}, 0s, 0s, burst}, false),
+  expect_same_stream(replay_takeover(random_, {stream, {{0, kStreamSize}}}, cut_end_,
+                                     {stream, {{burst.begin, burst.end + 200}}, 0s, 0s, burst}, false),
                      stream);
 }
 
@@ -183,22 +163,57 @@ TEST_P(RecurringPayloads, EqualTablesDoNotMixTwoEncoders) {
   Stream expected = slice_stream(first, 0, std::min(start, end));
   std::ranges::copy(slice_stream(second, start, kStreamSize), std::back_inserter(expected));
   expect_same_stream(
-      merge_takeover(random_, {first, {{0, end}}}, cut_end_, {second, {{start, kStreamSize}}, -kInterval / 2}, false),
+      replay_takeover(random_, {first, {{0, end}}}, cut_end_, {second, {{start, kStreamSize}}, -kInterval / 2}, false),
       expected);
+}
+
+// Both inputs lose 2% of a stream that is longer than several windows.
+TEST_P(RecurringPayloads, RtpNumbersMergeTwoLossyInputs) {
+  const Stream stream = make_constant_rate_stream(random_, 0);
+  std::vector<TestRecording> recordings(2);
+  std::array<size_t, 2> last_indexes{};
+  const std::array latencies{Duration{}, random_.draw_duration(-5s, 5s)};
+  Stream expected;
+  for (size_t index = 0; index < kStreamSize; ++index) {
+    const std::array is_received{index == 0 || random_.draw_index(50) > 0, index == 0 || random_.draw_index(50) > 0};
+    if (is_received[0] || is_received[1]) expected.push_back(stream[index]);
+    for (const size_t input : {0U, 1U}) {
+      if (!is_received[input]) continue;
+      recordings[input].add_packet(kAssemblyStartTime + latencies[input] + static_cast<int64_t>(index) * 4 * kInterval,
+                                   make_number_payload(stream[index]), false,
+                                   static_cast<uint8_t>(index - std::exchange(last_indexes[input], index)));
+    }
+  }
+  recordings[0].link_as_root();
+  const Assembly assembly = assemble_recordings(recordings);
+  EXPECT_TRUE(assembly.alternates.empty());
+  expect_same_stream(assembly.list_numbers(), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecurringPayloads, testing::Range<uint64_t>(0, 20));
 
 // With a period of 6.1 s, only the middle of a window is unique. With one of 21.1 s, all of it is.
-TEST(MergeCost, DoesNotDependOnThePeriodOfALoop) {
+TEST(AlignmentCost, DoesNotDependOnThePeriodOfALoop) {
   const auto measure_cpu_time = [](size_t period_size) {
     Random random(1);
     const Stream stream = make_looped_stream(period_size);
     const std::clock_t start_time = std::clock();
-    merge_takeover(random, {stream, {{0, 14'000}}}, 14'000, {stream, {{14'500, kStreamSize}}}, false);
+    replay_takeover(random, {stream, {{0, 14'000}}}, 14'000, {stream, {{14'500, kStreamSize}}}, false);
     return std::clock() - start_time;
   };
   EXPECT_LT(measure_cpu_time(6100), 15 * measure_cpu_time(21'100));
+}
+
+TEST(AlignmentCost, TheWindowDoesNotGrowWithAnOverlap) {
+  std::vector<TestRecording> recordings(2);
+  for (int64_t index = 0; index < 150'000; ++index) {
+    for (TestRecording& recording : recordings)
+      recording.add_packet(kAssemblyStartTime + index * 10us, make_number_payload(index));
+  }
+  recordings[0].link_as_root();
+  const Assembly assembly = assemble_recordings(recordings);
+  EXPECT_EQ(assembly.payloads.size(), 150'000U);
+  EXPECT_LT(assembly.max_buffered_count, 140'000U);
 }
 
 }  // namespace

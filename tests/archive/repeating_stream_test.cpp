@@ -1,8 +1,8 @@
-// Merging of two recordings of one stream whose payloads repeat: null packets, tables, and a looped clip.
+// Replay of two recordings of one stream whose payloads repeat: null packets, tables, and a looped clip.
 #include <gtest/gtest.h>
 
-#include "archive/stream_merger.h"
 #include "base/random.h"
+#include "tests/archive/test_assembly.h"
 
 namespace feedrelay {
 namespace {
@@ -22,37 +22,17 @@ Payloads make_stream(Random& random) {
   return stream;
 }
 
-PacketRun record_stream(const Payloads& stream, const RangeSet& indexes, Duration lag, Random& random) {
-  PacketRun run;
+TestRecording record_stream(const Payloads& stream, const RangeSet& indexes, Duration lag, Random& random) {
+  TestRecording recording;
   WallTime time;
   for (const SequenceRange& range : indexes.get_ranges()) {
     for (size_t index = range.begin; index < range.end; ++index) {
       time =
           std::max(time, WallTime{1h} + kInterval * static_cast<int64_t>(index) + lag + random.draw_duration(0s, 5ms));
-      Buffer payload(sizeof(uint64_t));
-      store_integer(payload.data(), stream[index]);
-      run.append({run.get_range().end, time, false, payload});
+      recording.add_packet(time, make_number_payload(stream[index]));
     }
   }
-  return run;
-}
-
-Payloads merge_runs(const std::vector<MergeInput>& inputs, const std::vector<PacketRun>& runs) {
-  using Kind = StreamMerger::Step::Kind;
-  StreamMerger merger(inputs);
-  Payloads output;
-  std::vector<Sequence> ends(runs.size());
-  for (StreamMerger::Step step = merger.take_step(); step.kind != Kind::kDone; step = merger.take_step()) {
-    if (step.kind == Kind::kPacket) output.push_back(load_integer<uint64_t>(step.record.payload.data()));
-    if (step.kind != Kind::kInputNeeded) continue;
-    Sequence& end = ends[step.input_index];
-    PacketRun part = runs[step.input_index];
-    part.trim({end, end + 1024});
-    end += 1024;
-    part.get_range().is_empty() ? merger.end_input(step.input_index)
-                                : merger.add_run(step.input_index, std::move(part));
-  }
-  return output;
+  return recording;
 }
 
 class RepeatingStream : public testing::TestWithParam<uint64_t> {};
@@ -74,23 +54,12 @@ TEST_P(RepeatingStream, IsReturnedUnchangedAcrossATakeover) {
         .remove(SequenceRange{hole, hole + random.draw_index(2000)});
   }
   const Duration lag = random.draw_duration(-1s, 1s);
-  const std::vector<PacketRun> runs{record_stream(stream, replaced_indexes, 0s, random),
-                                    record_stream(stream, successor_indexes, lag, random)};
-  const auto get_time = [](size_t index) { return WallTime{1h} + kInterval * static_cast<int64_t>(index); };
-  const SequenceRange before_cut = AirTime::make_range({}, get_time(cut_end));
-  const std::vector<MergeInput> inputs{
-      {.is_clock_measured = true,
-       .start_time = get_time(0),
-       .end_time = get_time(cut_end + overlap),
-       .air_time = {before_cut},
-       .rival_air_time = {{before_cut.end, kEndOfSequences}}},
-      {.is_clock_measured = true,
-       .start_time = get_time(cut_end) + lag,
-       .end_time = get_time(kPacketCount) + lag,
-       .air_time = {kAllSequences},
-       .replaced_index = 0,
-       .seamless_cut = is_seamless ? std::optional(MergeInput::SeamlessCut{cut_end, 0, -lag}) : std::nullopt}};
-  const Payloads output = merge_runs(inputs, runs);
+  std::vector recordings{record_stream(stream, replaced_indexes, 0s, random),
+                         record_stream(stream, successor_indexes, lag, random)};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, cut_end, is_seamless ? EpochJoin::kExact : EpochJoin::kEstimated,
+                               is_seamless ? lag : 0s);
+  const Payloads output = assemble_recordings(recordings).list_numbers();
   EXPECT_TRUE(output == stream) << output.size() << " packets, which differ from index "
                                 << std::ranges::mismatch(output, stream).in1 - output.begin() << "; cut " << cut_end
                                 << ", overlap " << overlap << ", lag " << to_seconds(lag) << " s, seamless "

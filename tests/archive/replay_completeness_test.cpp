@@ -144,7 +144,7 @@ TEST_F(ReplayCompleteness, TheDowntimeAndLaterPausesOfARestartedSuccessorMayStil
   expect_replay({kFeed}, true, "0-999");
 }
 
-TEST_F(ReplayCompleteness, AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALaterEvent) {
+TEST_F(ReplayCompleteness, AnOperatorEndsTheDoubtAboutAReplacedHostThatNeverReturns) {
   standby_.start();
   publish(200);
   standby_.start_epoch(main_.make_cut(standby_, true));
@@ -159,7 +159,11 @@ TEST_F(ReplayCompleteness, AReplacedHostThatNeverReturnsRaisesNoDoubtAboutALater
   cluster_.run_for(2s);
   publish({&standby_}, 200);
   standby_.stop();
-  expect_replay({kFeed, times_[400] - 1min, times_.back() + 1min}, true, "400-599");
+  const Selection selection{kFeed, times_[400] - 1min, times_.back() + 1min};
+  expect_replay({kFeed, times_[400], times_.back()}, true, "400-598");
+  expect_replay(selection, false, "400-599");
+  ASSERT_FALSE(cluster_.delete_packets({.feed = kFeed, .epoch = main_.epoch, .first_sequence = 200}).error);
+  expect_replay(selection, true, "400-599");
 }
 
 // The archives have the same data whether the replaced host has crashed, or is cut off and still recording.
@@ -188,8 +192,8 @@ TEST_P(ReplacedHostCompleteness, TheTimeBeforeALaterEventIsIncompleteUntilTheRep
   expect_replay({kFeed, times_[400]}, true, has_crashed ? "600-799" : "400-799");
 }
 
-// Open bug: a dropout of at most kMaxSeamlessPause looks like the spacing of packets.
-TEST_F(ReplayCompleteness, AShortDropoutOfTheSuccessorMayStillBeInTheReplacedSpool) {
+// A dropout of at most kMaxSeamlessPause looks like the spacing of packets, and only the absent spool could tell.
+TEST_F(ReplayCompleteness, AShortDropoutOfTheSuccessorLeavesTheReplacedEpochListedAsOpen) {
   standby_.start();
   publish(200);
   standby_.start_epoch(main_.make_cut(standby_, true));
@@ -200,13 +204,13 @@ TEST_F(ReplayCompleteness, AShortDropoutOfTheSuccessorMayStillBeInTheReplacedSpo
   const Selection selection{kFeed, times_[100], times_[500]};
   const PayloadRecord replay = replay_payloads(cluster_, selection);
   EXPECT_EQ(replay.format_runs(), "100-399 430-499");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replay.is_complete()), "is_complete");
+  EXPECT_EQ(replay.result->open_epochs, std::vector{main_.epoch});
   main_.has_bulk_path = true;
   main_.stop();
   expect_replay(selection, true, "100-499");
+  EXPECT_TRUE(replay_payloads(cluster_, selection).result->open_epochs.empty());
 }
 
-// Open bug: the doubt about a replaced spool ends once the feed has had no epoch for an hour.
 TEST_F(ReplayCompleteness, TheTimeAfterAnHourWithoutAnEpochMayStillBeInTheReplacedSpool) {
   standby_.start();
   publish(200);
@@ -223,7 +227,7 @@ TEST_F(ReplayCompleteness, TheTimeAfterAnHourWithoutAnEpochMayStillBeInTheReplac
   standby_.stop();
   const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[400]});
   EXPECT_EQ(replay.format_runs(), "600-799");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replay.is_complete()), "is_complete");
+  EXPECT_FALSE(replay.is_complete());
   main_.has_bulk_path = true;
   main_.stop();
   expect_replay({kFeed, times_[400]}, true, "400-799");
@@ -257,9 +261,10 @@ TEST_P(LateCopyCompleteness, AStandbysRecordingOfADowntimeIsReplayedToItsEnd) {
   expect_replay({kFeed, times_[450]}, true, "450-599");
 }
 
+// No link says which pass of the loop the standby has recorded, so the replay is incomplete.
 TEST_F(LateCopyCompleteness, OverlappingRecordingsOfALoopRepeatNoPacket) {
   record_downtime(430, 150);
-  expect_replay({kFeed}, true, "0-149 0-149 0-149 0-149");
+  expect_replay({kFeed}, false, "0-149 0-149 0-149 0-149");
 }
 
 // A standby whose input is earlier by 1.1 s would have recorded the same payloads at the same times.
@@ -268,9 +273,10 @@ TEST_F(LateCopyCompleteness, DisjointRecordingsOfALoopThatFitAtAnotherPassAreInc
   const PayloadRecord replay = replay_payloads(cluster_);
   EXPECT_FALSE(replay.is_complete());
   EXPECT_NE(testing::PrintToString(replay.result->problems).find("carry a loop"), std::string::npos);
-  // Open bug: one pass is omitted.
-  const size_t packet_count = replay.payloads.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 590U), "packet_count");
+  EXPECT_EQ(replay.format_runs(), "0-149 0-149 0-89 100-149 0-149");
+  const PayloadRecord clip = replay_payloads(cluster_, {kFeed, times_[350], times_[450]});
+  EXPECT_FALSE(clip.is_complete());
+  EXPECT_EQ(clip.format_runs(), "10-89 100-149");
 }
 
 TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
@@ -597,10 +603,99 @@ TEST_F(ReplayCompleteness, ASuccessorThatBeginsWithALateCopyOfThePreviousEndRepe
   publish(200);
   times_.resize(150);
   cluster_.run_for(50ms);
-  publish({&standby_}, 200);
+  standby_.get_record().link = {.epoch = standby_.epoch,
+                                .first_sequence = 50,
+                                .parent = StreamPosition{main_.epoch, 200},
+                                .clock_offset = 550ms,
+                                .join = EpochJoin::kExact};
+  standby_.is_accepted = standby_.has_live_path = false;
+  publish({&standby_}, 50);
+  set_connected(standby_, true);
+  publish({&standby_}, 150);
   main_.stop();
   standby_.stop();
   expect_replay({kFeed}, true, "0-349");
+}
+
+TEST_F(ReplayCompleteness, AnInputThatIsRewoundAtAHandoverIsReplayedAsItAired) {
+  standby_.start();
+  publish(200);
+  times_.resize(150);
+  cluster_.run_for(50ms);
+  standby_.get_record().link = {
+      .epoch = standby_.epoch, .parent = StreamPosition{main_.epoch, 200}, .join = EpochJoin::kEstimated};
+  publish({&standby_}, 200);
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-199 150-349");
+  EXPECT_EQ(replay_payloads(cluster_).sources.back().second.join, EpochJoin::kEstimated);
+}
+
+TEST_F(ReplayCompleteness, ABackupsRecordingBeforeTheFirstPublisherIsMarkedAsUnaired) {
+  standby_.start();
+  standby_.get_record().role = EpochRole::kStandby;
+  standby_.is_accepted = standby_.has_live_path = false;
+  publish({&standby_}, 100, 1);
+  publish(100);
+  main_.stop();
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_TRUE(replay.is_complete());
+  EXPECT_EQ(replay.format_runs(), "1:0-99 100-199");
+  ASSERT_EQ(replay.sources.size(), 2U);
+  EXPECT_EQ(replay.sources[0].second.has_aired, false);
+  EXPECT_EQ(replay.sources[1].second.has_aired, true);
+  EXPECT_EQ(replay.discontinuities, std::vector<size_t>{100});
+}
+
+// The successor's input has a dropout, which a replaced publisher with the same stream would have filled live.
+TEST_F(ReplayCompleteness, AReplacedPublisherFillsADropoutOfItsSuccessorAsUnaired) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, true));
+  main_.is_accepted = main_.has_live_path = false;
+  publish({&main_, &standby_}, 50);
+  publish(30);
+  publish({&main_, &standby_}, 50);
+  main_.stop();
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_EQ(replay.format_runs(), "0-329");
+  ASSERT_EQ(replay.sources.size(), 4U);
+  EXPECT_EQ(replay.sources[2].second.has_aired, false);
+  EXPECT_TRUE(replay.is_complete() && replay.discontinuities.empty() && replay.forks.empty());
+  EXPECT_EQ(std::tie(replay.result->saved_count, replay.result->duplicate_count), std::tuple(430, 100));
+}
+
+TEST_F(ReplayCompleteness, TwoPublishersThatAirInAPartitionAreAFork) {
+  standby_.start();
+  publish(200);
+  standby_.start_epoch(main_.make_cut(standby_, false));
+  for (uint64_t index = 200; index < 600; ++index) {
+    standby_.publish({1, index});
+    publish(1);
+  }
+  main_.stop();
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_EQ(replay.format_runs(), "0-199 1:200-599");
+  EXPECT_EQ(replay.forks, (std::vector{std::pair(main_.epoch, standby_.epoch)}));
+  EXPECT_EQ(replay.alternates, (std::vector<Alternate>{{main_.epoch, {200, 600}, AlternateReason::kOtherStream}}));
+  expect_replay({.feed = kFeed, .epoch = main_.epoch, .first_sequence = 200, .last_sequence = 599}, true, "200-599");
+}
+
+TEST_F(ReplayCompleteness, ARangeWithinAnOverlapOmitsTheLaterCopiesOfEarlierPayloads) {
+  standby_.start();
+  standby_.is_accepted = standby_.has_live_path = false;
+  for (uint64_t index = 0; index < 600; ++index) {
+    if (index >= 200) standby_.publish({0, index - 200});
+    publish(1);
+  }
+  main_.stop();
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[300], times_[400]});
+  EXPECT_EQ(replay.format_runs(), "300-399");
+  EXPECT_EQ(replay.result->duplicate_count, 100U);
 }
 
 TEST_F(ReplayCompleteness, AShortStreamThatTwoHostsPublishInTurnIsReplayedTwice) {
@@ -630,7 +725,6 @@ TEST_F(ReplayCompleteness, AFileThatIsRewoundAtARestartOnTheSameSpoolIsReplayedT
   expect_replay({kFeed}, true, "0-129 5-254");
 }
 
-// An open bug: the unaired epoch with payloads 100 to 169 is not compared with its predecessor.
 TEST_F(ReplayCompleteness, ARestartOnTheSameSpoolWithALaterCopyRepeatsNoPayload) {
   publish(200);
   main_.kill();
@@ -644,9 +738,7 @@ TEST_F(ReplayCompleteness, ARestartOnTheSameSpoolWithALaterCopyRepeatsNoPayload)
   publish({}, 30);
   publish(200);
   main_.stop();
-  const PayloadRecord replay = replay_payloads(cluster_, {kFeed});
-  EXPECT_TRUE(replay.is_complete());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay.format_runs(), "0-399"), "0-199 100-169 200-399");
+  expect_replay({kFeed}, true, "0-399");
 }
 
 TEST_F(ReplayCompleteness, AStreamThatIsPublishedTwiceIsReplayedTwice) {

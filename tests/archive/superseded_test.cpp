@@ -7,9 +7,9 @@ namespace {
 constexpr EpochId kFirst{30};
 constexpr EpochId kSecond{20};
 
-EpochCut make_seamless_cut(Sequence end) {
+EpochCut make_cut(Sequence end, bool is_seamless = false) {
   const WallTime time = get_recorded_timestamp(end - 1);
-  return {kFirst, end, time, true, time, time};
+  return {kFirst, end, time, is_seamless, time, time};
 }
 
 using Parts = std::vector<std::pair<EpochId, SequenceRange>>;
@@ -125,7 +125,7 @@ TEST_F(SupersededTest, AReplacedPublisherSavesAllAndSendsOnlyThePayloadsThatItsS
   constexpr Sequence kCutEnd = 300;
   constexpr Sequence kLackedCount = 400;
   record_live(kFirst, {0, kCutEnd});
-  save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s, make_seamless_cut(kCutEnd));
+  save_epoch(kSecond, {kCutEnd, 2000}, {{kCutEnd, 2000}}, 0s, make_cut(kCutEnd, true));
   uint64_t sent_bytes = 0;
   cluster_.network.filter = [&, next_filter = cluster_.network.filter](SentDatagram& datagram) {
     if (datagram.source.ip == host_.addresses[0].ip) sent_bytes += datagram.bytes.size();
@@ -189,14 +189,14 @@ TEST_F(SupersededTest, TheAirTimeOfSavedPacketsSurvivesPowerLossIfThePublishersC
 TEST_F(SupersededTest, TheCutOfSavedPacketsSurvivesPowerLoss) {
   record_live(kFirst, {0, 570});
   record_live(kFirst, {571, 600});
-  save_live_and_lose_power(kSecond, {550, 650}, make_seamless_cut(550));
+  save_live_and_lose_power(kSecond, {550, 650}, make_cut(550));
   EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 550}}, {kSecond, {550, 650}}}));
 }
 
 // A crash can leave the cut with only the start of the successor's air time.
 TEST_F(SupersededTest, AReplacedEpochDoesNotSupersedeItsSuccessor) {
   record_live(kFirst, {0, 600});
-  save_epoch(kSecond, {550, 1000}, {{550, 560}}, 0s, make_seamless_cut(550));
+  save_epoch(kSecond, {550, 1000}, {{550, 560}}, 0s, make_cut(550));
   EXPECT_EQ(replay_parts(), (Parts{{kFirst, {0, 550}}, {kSecond, {550, 1000}}}));
 }
 
@@ -207,7 +207,7 @@ TEST_F(SupersededTest, TheSpoolStoresACutAtOnce) {
   const auto disk = std::make_shared<SimulatedFileSystem>(1);
   const auto publication = std::make_shared<PublicationState>();
   publication->are_timestamps_final = true;
-  publication->epochs[kSecond].air_time.set_cut(make_seamless_cut(550));
+  publication->epochs[kSecond].air_time.set_cut(make_cut(550));
   std::unique_ptr<Saver> saver = start_saver(disk, publication);
   for (const size_t index : {0U, 1U}) cluster_.kill_archive(index);
   const PacketRun run = make_recorded_run(kSecond, {550, 650});

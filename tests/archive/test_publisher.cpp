@@ -74,9 +74,10 @@ void TestPublisher::write_ahead(PayloadId id, size_t index, Duration wait, bool 
                       is_keyframe_final);
 }
 
-void TestPublisher::publish(PayloadId id, Duration age) {
+void TestPublisher::publish(PayloadId id, Duration age, uint8_t rtp_step) {
   const Buffer payload = make_id_payload(id);
-  const PacketHeader header{epoch, timestamps_.size(), get_time() - age, id.second % kTestKeyframeInterval == 0};
+  const PacketHeader header{epoch, timestamps_.size(), get_time() - age, id.second % kTestKeyframeInterval == 0,
+                            rtp_step};
   if (published[epoch].size() == timestamps_.size()) published[epoch].push_back(id);
   timestamps_.push_back(header.timestamp);
   if (is_accepted) publication_->epochs[epoch].air_time.add(air_end_.value_or(header.timestamp), header.timestamp);

@@ -23,7 +23,7 @@ class TestPublisher {
   // Ends the epoch, and keeps the process.
   void stand_by();
   // `age` is the time since the payload arrived.
-  void publish(PayloadId id, Duration age = {});
+  void publish(PayloadId id, Duration age = {}, uint8_t rtp_step = 0);
   // As the packet that publish will get after `index` others, once `wait` has passed.
   void write_ahead(PayloadId id, size_t index, Duration wait, bool is_keyframe_final);
   // Counts the time since the last packet as air time, as during the silence of an encoder.
@@ -64,6 +64,15 @@ class TestPublisher {
 struct PayloadRecord final : ReplayListener {
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override;
   void on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) override { gaps[epoch].add(range); }
+  void on_source(const PacketHeader& header, const ReplaySource& source) override {
+    sources.emplace_back(header.epoch, source);
+  }
+  void on_discontinuity(const PacketHeader& /*header*/) override { discontinuities.push_back(payloads.size()); }
+  void on_alternate(const Alternate& alternate) override { alternates.push_back(alternate); }
+  void on_fork(EpochId epoch, SequenceRange /*range*/, EpochId chain_epoch) override {
+    forks.emplace_back(epoch, chain_epoch);
+  }
+  void on_deletion_pending(EpochId epoch, SequenceRange range) override { withheld[epoch].add(range); }
   void on_finished(Instant /*now*/, const ReplayResult& new_result) override { result = new_result; }
   bool is_complete() const { return result->outcome == ReplayOutcome::kComplete; }
   // As in "0-99 120-199". The indexes of an encoder other than the first have its number as a prefix: "1:0-99".
@@ -73,6 +82,11 @@ struct PayloadRecord final : ReplayListener {
   std::vector<WallTime> timestamps;
   size_t keyframe_count = 0;
   EpochRanges gaps;
+  EpochRanges withheld;
+  std::vector<std::pair<EpochId, ReplaySource>> sources;
+  std::vector<size_t> discontinuities;  // Indexes into `payloads`.
+  std::vector<Alternate> alternates;
+  std::vector<std::pair<EpochId, EpochId>> forks;
   std::optional<ReplayResult> result;
 };
 

@@ -1,0 +1,353 @@
+#include <gtest/gtest.h>
+
+#include "tests/archive/test_assembly.h"
+#include "tests/media/ts_builder.h"
+
+namespace feedrelay {
+namespace {
+
+using Reason = AlternateReason;
+
+// One packet per character and `interval`. A space is a datagram that the input lacks.
+// "a&b" is one packet of two bytes, at the time of the second.
+struct TestInput {
+  std::string payloads;
+  Duration start{};
+  Duration interval = 20ms;
+  Duration batch_interval = 1ns;  // Timestamps are rounded down to a multiple of it.
+  bool has_rtp_numbers = false;
+  std::string keyframes{};
+};
+
+using PayloadEncoder = Buffer (*)(char);
+
+Buffer encode_byte(char character) { return {static_cast<uint8_t>(character)}; }
+
+// '_' is a null packet, and a letter has a PCR.
+Buffer encode_ts_packet(char character) {
+  const bool has_pcr = std::isalpha(character) != 0;
+  return build_ts_packet({.pid = character == '_' ? kNullPid : kVideoPid,
+                          .pcr = has_pcr ? std::optional<uint64_t>(character * 300) : std::nullopt},
+                         encode_byte(character));
+}
+
+std::string decode_ts_packets(const Assembly& assembly) {
+  const std::string bytes = assembly.join_payloads();
+  std::string text;
+  for (size_t end = kTsPacketBytes; end <= bytes.size(); end += kTsPacketBytes) text += bytes[end - 1];
+  return text;
+}
+
+TestRecording record_input(const TestInput& input, PayloadEncoder encode = encode_byte) {
+  TestRecording recording;
+  WallTime time = kAssemblyStartTime + input.start;
+  Buffer payload;
+  uint8_t rtp_step = 0;
+  for (size_t index = 0; index < input.payloads.size(); ++index) {
+    const char character = input.payloads[index];
+    if (character == '&') continue;
+    if (character != ' ') payload = concatenate({payload, encode(character)});
+    ++rtp_step;
+    if (!payload.empty() && input.payloads[index + 1] != '&') {
+      recording.add_packet(time - (time - kAssemblyStartTime) % input.batch_interval, std::exchange(payload, {}),
+                           input.keyframes.find(character) != std::string::npos,
+                           input.has_rtp_numbers ? std::exchange(rtp_step, 0) : 0);
+    }
+    time += input.interval;
+  }
+  return recording;
+}
+
+// The first recording is the chain, and the others have `role`.
+Assembly assemble_unlinked(const std::vector<TestInput>& inputs, EpochRole role = EpochRole::kStandby,
+                           PayloadEncoder encode = encode_byte) {
+  std::vector<TestRecording> recordings;
+  for (const TestInput& input : inputs) recordings.emplace_back(record_input(input, encode)).marks.role = role;
+  recordings.front().link_as_root();
+  return assemble_recordings(recordings);
+}
+
+Assembly assemble_takeover(const TestInput& replaced, Sequence cut_end, const TestInput& successor, EpochJoin join,
+                           Duration clock_offset = {}, PayloadEncoder encode = encode_byte) {
+  std::vector recordings{record_input(replaced, encode), record_input(successor, encode)};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, cut_end, join, clock_offset);
+  return assemble_recordings(recordings);
+}
+
+// The successor takes over at the first packet, and its timestamps are 30 ms later.
+Assembly splice_epochs(const std::string& successor, const std::string& replaced, Duration offset_error = 0ms,
+                       bool has_rtp_numbers = false) {
+  return assemble_takeover({.payloads = replaced, .has_rtp_numbers = has_rtp_numbers}, 0,
+                           {.payloads = successor, .start = 30ms, .has_rtp_numbers = has_rtp_numbers},
+                           EpochJoin::kExact, 30ms + offset_error);
+}
+
+// As in "abc unordered:de".
+std::string format_assembly(const Assembly& assembly) {
+  std::string text = assembly.join_payloads();
+  for (const auto& [reason, payloads] : assembly.alternates)
+    text += fmt::format(" {}:{}", get_reason_name(reason), Assembly{payloads}.join_payloads());
+  return text;
+}
+
+#define EXPECT_ASSEMBLY(assembly, expected) EXPECT_EQ(format_assembly(assembly), expected)
+
+TEST(ReplayAssembler, ReturnsThePayloadsOfATakeoverOnce) {
+  EXPECT_ASSEMBLY(assemble_takeover({"abcde"}, 3, {"defgd", 80ms}, EpochJoin::kExact, 20ms), "abcdefgd");
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abcde"}, {"defgh", 80ms}}), "abcdefgh");
+  EXPECT_ASSEMBLY(assemble_unlinked({{"a__bc_d"}, {"c_de_", 100ms}}), "a__bc_de_");
+}
+
+TEST(ReplayAssembler, ReturnsARewoundInputAsItAired) {
+  EXPECT_ASSEMBLY(assemble_takeover({"abcdefgh"}, 8, {"efghij", 200ms}, EpochJoin::kNewStream), "abcdefghefghij");
+}
+
+TEST(ReplayAssembler, EqualStuffingDoesNotInterleaveTwoEncoders) {
+  EXPECT_ASSEMBLY(assemble_takeover({"ab_cdefg"}, 1, {"A    _BCD", 20ms}, EpochJoin::kNewStream),
+                  "aA_BCD other_stream:bcdefg");
+}
+
+// The digits are equal audio.
+TEST(ReplayAssembler, EqualAudioDoesNotInterleaveTwoEncoders) {
+  const std::string first = "0123a4b5c6d78x9+e";
+  const std::string second = "0123A4B5C6D78 9+E";
+  EXPECT_ASSEMBLY(assemble_takeover({first}, 0, {second}, EpochJoin::kNewStream),
+                  "0123A4B5C6D789+E other_stream:" + first);
+  EXPECT_EQ(assemble_takeover({first}, first.size(), {second, 1s}, EpochJoin::kNewStream).join_payloads(),
+            first + "0123A4B5C6D789+E");
+}
+
+TEST(ReplayAssembler, ReturnsTheSameBytesInOtherDatagramsOnce) {
+  const std::string split = "abcdefghijklmn";
+  const std::string joined = "abcde&fghijk&lmn";
+  EXPECT_ASSEMBLY(splice_epochs(split, joined), split);
+  EXPECT_ASSEMBLY(splice_epochs(joined, split), split);
+  EXPECT_ASSEMBLY(assemble_unlinked({{joined}, {split}}), split);
+}
+
+TEST(ReplayAssembler, RepeatsNoDatagramOfAnInputThatArrivesInLongBatches) {
+  const std::string stream = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+  for (const Duration batch_interval : {200ms, 500ms, 900ms, 2000ms}) {
+    for (const size_t lost_index : {8U, 11U, 22U, 31U}) {
+      std::string lossy = stream;
+      lossy[lost_index] = ' ';
+      EXPECT_ASSEMBLY(assemble_unlinked({{lossy, 0s, 50ms, batch_interval}, {stream, 0s, 50ms}}), stream);
+      EXPECT_ASSEMBLY(assemble_unlinked({{lossy, 0s, 50ms}, {stream, 0s, 50ms, batch_interval}}), stream);
+    }
+  }
+}
+
+TEST(ReplayAssembler, FillsHolesAfterASplitDatagram) {
+  const std::string stream = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN";
+  EXPECT_ASSEMBLY(splice_epochs("abcde&fghijklmn pqrstuvwxyzABC   GHIJKLMN", stream), stream);
+  EXPECT_ASSEMBLY(splice_epochs("abcdefghijklmn pqrstuvwxyzABC   GHIJKLMN", "abcde&" + stream.substr(5)), stream);
+}
+
+TEST(ReplayAssembler, FillsAHoleShortlyBeforeASplitDatagram) {
+  EXPECT_ASSEMBLY(splice_epochs("abcde ghijklmnopq", "abcdefghijk&lmnopq"), "abcdefghijklmnopq");
+}
+
+TEST(ReplayAssembler, NamesTheLossesOfTwoInputsThatHaveNoRecordedOrder) {
+  const Assembly assembly = splice_epochs("abcd fghij lm op rstu", "abcdefghi kl no qrstu");
+  EXPECT_ASSEMBLY(assembly, "abcdefghijlmoprstu unordered:knq");
+  EXPECT_FALSE(assembly.is_complete());
+}
+
+TEST(ReplayAssembler, FillsHolesIfBothInputsLoseManyDatagramsOfRtp) {
+  EXPECT_ASSEMBLY(splice_epochs("abcd fghij lm op rstu", "abcdefghi kl no qrstu", 0ms, true), "abcdefghijklmnopqrstu");
+  EXPECT_ASSEMBLY(splice_epochs("ab_ _cd", "ab __cd", 0ms, true), "ab___cd");
+}
+
+TEST(ReplayAssembler, IgnoresRtpNumbersThatContradictThePayloads) {
+  std::vector recordings{record_input({.payloads = "ab _cd", .has_rtp_numbers = true}),
+                         record_input({.payloads = "ab_cd", .has_rtp_numbers = true})};
+  recordings[0].link_as_root();
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "ab_cd");
+}
+
+TEST(ReplayAssembler, RepeatsNoDatagramIfBothInputsReorder) {
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abcdfeghijklmnop"}, {"abcdefghijlkmnop", 35ms}}), "abcdfeghijklmnop");
+  EXPECT_ASSEMBLY(assemble_unlinked({{"ab_cd_ef_gh"}, {"abc_de_f_gh", 35ms}}), "ab_cd_ef_gh");
+}
+
+TEST(ReplayAssembler, RepeatsNoDatagramThatAnInputGotTwice) {
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abcdefgh"}, {"abccdefefgh"}}), "abcdefgh");
+}
+
+TEST(ReplayAssembler, RepeatsNoPayloadOfAShortLoop) {
+  const std::string pass = "abcdefghij";
+  const std::string recording = pass + pass + pass + pass;
+  for (const Duration period : {200ms, 500ms, 1000ms, 2000ms}) {
+    const Duration interval = period / 10;
+    const Assembly assembly = assemble_takeover({recording, 0s, interval}, 10, {recording, period + 200ms, interval},
+                                                EpochJoin::kExact, 200ms);
+    EXPECT_ASSEMBLY(assembly, recording + pass);
+  }
+}
+
+TEST(ReplayAssembler, RepeatsNoBytesAtATakeoverWithOtherDatagrams) {
+  const Assembly assembly =
+      assemble_takeover({"a&bc&de&f"}, 1, {"defg", 85ms}, EpochJoin::kNewStream, 0s, encode_ts_packet);
+  EXPECT_EQ(decode_ts_packets(assembly), "abdefg");
+  EXPECT_EQ(decode_ts_packets({assembly.alternates.at(Reason::kPartial)}), "cd");
+  EXPECT_FALSE(assembly.is_complete());
+}
+
+// The successor's input is later, so the tail has its first bytes before its first timestamp.
+TEST(ReplayAssembler, AFillEndsAtTheNextSegmentsFirstBytes) {
+  const Assembly assembly =
+      assemble_takeover({"a&bc&de&fg&hi&j"}, 1, {"efghijk", 500ms}, EpochJoin::kNewStream, 0s, encode_ts_packet);
+  EXPECT_EQ(decode_ts_packets(assembly), "abcdefghijk");
+  EXPECT_TRUE(assembly.is_complete());
+}
+
+// The digits are the slices of an equal still picture, and have no PCR.
+TEST(ReplayAssembler, AnEqualStillPictureDoesNotInterleaveTwoEncoders) {
+  const std::string first = "a0123b456c789d+-*e";
+  const std::string second = "A01 3B456C7 9D+-*E";
+  const Assembly takeover = assemble_takeover({first}, 0, {second}, EpochJoin::kNewStream, 0s, encode_ts_packet);
+  EXPECT_EQ(decode_ts_packets(takeover), "A013B456C79D+-*E");
+  EXPECT_TRUE(takeover.is_complete());
+  const Assembly recording = assemble_unlinked({{second}, {first}}, EpochRole::kStandby, encode_ts_packet);
+  EXPECT_EQ(decode_ts_packets(recording), "A013B456C79D+-*E");
+  EXPECT_EQ(decode_ts_packets({recording.alternates.at(Reason::kOtherStream)}), first);
+  const Assembly succession =
+      assemble_takeover({first}, first.size(), {second, 1s}, EpochJoin::kNewStream, 0s, encode_ts_packet);
+  EXPECT_EQ(decode_ts_packets(succession), first + "A013B456C79D+-*E");
+}
+
+TEST(ReplayAssembler, RepeatsNoBytesIfOtherFramingResumesInStuffing) {
+  const std::string common = "ghijklmnopqrstuvwxyz_&_ABC";
+  const std::string prefix = "abcdefghijklmnopqrstuvwxyz__ABC";
+  const auto splice_suffixes = [&](const std::string& replaced, const std::string& successor) {
+    return splice_epochs("abcde&f" + common + successor, "abcdef" + common + replaced);
+  };
+  EXPECT_ASSEMBLY(splice_suffixes("0&1D&EF&GHIJKL", "01&DE&FGHIJKL"), prefix + "01DEFGHIJKL");
+  EXPECT_ASSEMBLY(splice_suffixes("_&_D&EF&GHIJKL", "__&DE&FGHIJKL"), prefix + "__DEFGHIJKL");
+}
+
+TEST(ReplayAssembler, InsertsNoUnairedDatagramIfThePublishersSwitchEncodersAtDifferentTimes) {
+  const auto assemble_switches = [](const std::string& aired, Sequence aired_switch, const std::string& unaired) {
+    std::vector recordings{record_input({aired}), record_input({unaired})};
+    recordings[0].link_as_root();
+    recordings[0].marks.encoder_switch_sequences = {{aired_switch, aired_switch + 1}};
+    recordings[1].marks.encoder_switch_sequences = {{6, 7}};
+    return assemble_recordings(recordings);
+  };
+  EXPECT_ASSEMBLY(assemble_switches("abcdef  ghij012345", 10, "abcdefGHIJKL012345"),
+                  "abcdefghij012345 other_stream:GHIJKL");
+  EXPECT_ASSEMBLY(assemble_switches("abcdef  012345", 6, "abcdefGH012345"), "abcdef012345 other_stream:GH");
+}
+
+TEST(ReplayAssembler, ContinuesAfterTheSuccessorsLastPayloadWhicheverInputLacksDatagrams) {
+  for (const Duration offset_error : {0ms, 200ms, -200ms}) {
+    EXPECT_ASSEMBLY(splice_epochs("abcde", "abcdefg", offset_error), "abcdefg");
+    EXPECT_ASSEMBLY(splice_epochs("abcde", "a   efg", offset_error), "abcdefg");
+    EXPECT_ASSEMBLY(splice_epochs("abcde", "ab   fg", offset_error), "abcdefg");
+    EXPECT_ASSEMBLY(splice_epochs("a  de", "abcdefg", offset_error), "abcdefg");
+    EXPECT_ASSEMBLY(splice_epochs("abcde", "abc", offset_error), "abcde");
+    EXPECT_ASSEMBLY(splice_epochs("abc e gh", "ab d fgh", offset_error, true), "abcdefgh");
+  }
+  EXPECT_ASSEMBLY(splice_epochs("abcde", "     fg"), "abcdefg");
+}
+
+TEST(ReplayAssembler, ARangeThatStartsOrEndsInADropoutFillsItOnlyIfItsTimesFit) {
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abc   ghi"}, {"abcde", 5ms}}), "abcdeghi");
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abc   ghi"}, {"    efghi", 5ms}}), "abcefghi");
+  EXPECT_ASSEMBLY(assemble_unlinked({{"abcd fghi"}, {"abc e", 5ms}}), "abcdfghi unordered:e");
+}
+
+TEST(ReplayAssembler, KeepsTheNumberOfStuffingPackets) {
+  EXPECT_ASSEMBLY(splice_epochs("_a__b__", "_a__b____c"), "_a__b____c");
+  EXPECT_ASSEMBLY(splice_epochs("_a_b_  __de", "_a_b__c__de"), "_a_b__c__de");
+}
+
+TEST(ReplayAssembler, ContinuesAtTheExactPacketOfACutAmongStuffing) {
+  EXPECT_ASSEMBLY(assemble_takeover({"a______"}, 4, {"______b", 80ms}, EpochJoin::kExact), "a_________b");
+}
+
+TEST(ReplayAssembler, AnotherStreamFillsABreakFromItsKeyframe) {
+  const Assembly assembly = assemble_unlinked(
+      {{"WX      YZ", 300ms, 200ms}, {.payloads = "abcdefghijkl", .interval = 200ms, .keyframes = "af"}});
+  EXPECT_ASSEMBLY(assembly, "abWXfghijYZ other_stream:cdekl");
+  EXPECT_EQ(assembly.cut_count, 3U);
+  EXPECT_TRUE(assembly.is_complete());
+}
+
+TEST(ReplayAssembler, TheSameStreamFillsABreakWithoutACut) {
+  const Assembly assembly = assemble_unlinked({{"abc       klm", 0s, 200ms}, {"bcdefghijkl", 5s, 200ms}});
+  EXPECT_ASSEMBLY(assembly, "abcdefghijklm");
+  EXPECT_EQ(assembly.cut_count, 0U);
+}
+
+// Its input is earlier, so its first packets have the times of the chain's last ones.
+TEST(ReplayAssembler, ARecordingOfTheSameStreamThatSharesNoPayloadIsReturnedWhole) {
+  std::vector recordings{record_input({"abc", 0s, 200ms}), record_input({"efgh", 100ms, 200ms})};
+  recordings[0].link_as_root();
+  recordings[1].marks.is_same_stream = true;
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcefgh");
+}
+
+TEST(ReplayAssembler, SideRangesFillABreakOneAtATime) {
+  EXPECT_ASSEMBLY(assemble_unlinked({{"ab"}, {"cdef", 1s}, {"defghi", 1005ms}, {"WXYZ", 1010ms}}),
+                  "abcdefghi other_stream:WXYZ");
+}
+
+TEST(ReplayAssembler, PendingInputThatNoBreakTakesMakesTheReplayIncomplete) {
+  const Assembly pending = assemble_unlinked({{"abcdefgh"}, {"WXY", 30ms}}, EpochRole::kPending);
+  EXPECT_ASSEMBLY(pending, "abcdefgh pending:WXY");
+  EXPECT_FALSE(pending.is_complete());
+  const Assembly refused = assemble_unlinked({{"abcdefgh"}, {"WXY", 30ms}}, EpochRole::kRefused);
+  EXPECT_ASSEMBLY(refused, "abcdefgh refused:WXY");
+  EXPECT_TRUE(refused.is_complete());
+}
+
+TEST(ReplayAssembler, OmitsTheLaterCopyOfASuccessorThatWasKilledDuringItsHandover) {
+  for (const Duration lag : {1s, 25s}) {
+    EXPECT_ASSEMBLY(assemble_unlinked({{"abcdefghij"}, {"cdefg", lag}}, EpochRole::kPending), "abcdefghij");
+    EXPECT_ASSEMBLY(assemble_unlinked({{"abcdefghij"}, {"c", lag}}, EpochRole::kPending), "abcdefghij");
+  }
+}
+
+TEST(ReplayAssembler, ATableThatTwoEncodersShareDoesNotAlignThem) {
+  EXPECT_EQ(assemble_unlinked({{"UVWX_#_YZ", 30ms}, {"ab_#_cdefgh"}}).join_payloads(), "abUVWX_#_YZh");
+}
+
+TEST(ReplayAssembler, ThePacketsBeforeALinkAreASideRange) {
+  std::vector recordings{record_input({"abcdef"}), record_input({"defghi", 70ms})};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, 6, EpochJoin::kExact, 10ms);
+  recordings[1].marks.link->first_sequence = 3;
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdefghi");
+}
+
+TEST(ReplayAssembler, OfTwoChildrenThatOverlapTheOneWithTheHigherTermIsReturned) {
+  for (const uint64_t term : {1U, 3U}) {
+    std::vector recordings{record_input({"abc"}), record_input({"1234", 60ms}), record_input({"WXYZ", 60ms})};
+    recordings[0].link_as_root();
+    for (const size_t index : {1U, 2U}) {
+      recordings[index].link_to_parent(0, 3, EpochJoin::kNewStream);
+      recordings[index].marks.link->term.number = index == 1 ? term : 2;
+    }
+    EXPECT_ASSEMBLY(assemble_recordings(recordings),
+                    term == 1 ? "abcWXYZ other_stream:1234" : "abc1234 other_stream:WXYZ");
+  }
+}
+
+TEST(ReplayAssembler, TwoChildrenThatDoNotOverlapAreBothReturned) {
+  std::vector recordings{record_input({"abc"}), record_input({"1234", 5s}), record_input({"WXYZ", 60ms})};
+  recordings[0].link_as_root();
+  for (const size_t index : {1U, 2U}) recordings[index].link_to_parent(0, 3, EpochJoin::kNewStream);
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcWXYZ1234");
+}
+
+TEST(ReplayAssembler, LinksThatFormACycleLoseNoPacket) {
+  std::vector recordings{record_input({"abc"}), record_input({"def", 1s})};
+  recordings[0].link_to_parent(1, 3, EpochJoin::kExact);
+  recordings[1].link_to_parent(0, 3, EpochJoin::kExact);
+  EXPECT_EQ(assemble_recordings(recordings).payloads.size(), 6U);
+}
+
+}  // namespace
+}  // namespace feedrelay
