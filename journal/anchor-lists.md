@@ -19,6 +19,15 @@ finds the position in its own input by the predecessor's last 12 runs of payload
 **Wrong guess.** The rule "an input that begins with the predecessor's first payload is a file that is published again" seemed necessary. It broke every padded
 overlap that began with a null datagram. Such a file is later by at least the span of the anchors, which the rule for loops already rejects, so it is gone.
 
+**Random handovers** (`HandoverModelTest`, 3,000 seeds, model-run) found four faults that no written test had:
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 11 | A queued successor's second list of probes was short and had no listed anchor, which refuted a true match. The whole lag aired again | A refutation needs 32 unmatched probes |
+| 6 | With 2% loss in both inputs of a padded stream, too few anchors of the tail agreed | One suffices if its lag is the one that the probes measured. Three seeds remained, all reported as `estimated` |
+| 4 | A killed publisher's tail ended at a packet that the ingest lacked | Such a packet matches any payload |
+| 4 | Unequal round trips dated the predecessor's end after the successor's first input, which was skipped | Input that begins within 100 ms of that end, and has none of its anchors, airs whole |
+
 **Loops.** `LoopDetector` is replaced by the balance of retractions and anchors. A loop shorter than about 200 ms is not recognized as one, but it has no anchors either, so its joins are `estimated`.
 
 **Cost.** A publisher that starts within 30 s of its predecessor's last packet holds its first input for a tenth of the delay. Before, it waited for one round trip, and only within one delay.

@@ -10,8 +10,6 @@ namespace {
 
 // Above what a publisher lists in kMaxInputLag.
 constexpr size_t kMaxAnchorCount = 16'384;
-// Of a copy's measured lag, by the jitter of inputs and links.
-constexpr Duration kMaxLagError = 100ms;
 
 Instant get_arrival_time(Instant now, const TimedDigest& digest) {
   return now - std::chrono::milliseconds(digest.age_ms);

@@ -9,6 +9,9 @@
 
 namespace feedrelay {
 
+// Of a copy's measured lag, by the jitter of inputs and links.
+inline constexpr Duration kMaxLagError = 100ms;
+
 struct TimedDigest {
   uint64_t hash = 0;           // As hash_payload.
   uint32_t age_ms = 0;         // From the payload's arrival to the request's send time.

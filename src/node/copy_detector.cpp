@@ -35,6 +35,8 @@ void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSes
     apply_result(*result, delay);
     answered_end = std::max(answered_end, result->end_index);
   }
+  for (uint64_t index = probes_.get_first_index(); index < std::min(answered_end, probes_.get_end_index()); ++index)
+    record_answer(probes_.find_entry(index)->arrival_time, delay);
   probes_.discard_before(answered_end);
   has_no_anchors_ = empty_count == sessions.size();
 }
@@ -47,12 +49,13 @@ void CopyDetector::apply_result(const ProbeResult& result, Duration delay) {
               std::clamp<Duration>(result.match->lag, 0s, kMaxInputLag)};
     is_confirmed_ |= match_->last_time - match_->first_time >= get_max_copy_lag(delay);
   }
-  if (const DigestLog::Entry* probe = probes_.find_entry(result.end_index - 1))
-    answered_time_ = std::max(answered_time_, probe->arrival_time);
-  // Input that follows the newest anchor cannot match.
-  if (match_ && !is_confirmed_ &&
-      std::min(answered_time_, anchor_time_.value_or(kLongAgo) + match_->lag) >
-          match_->last_time + get_max_copy_lag(delay))
+}
+
+// Only one probe in a full list has to match, and input that follows the newest anchor cannot.
+void CopyDetector::record_answer(Instant probe_time, Duration delay) {
+  answered_time_ = probe_time;
+  if (!match_ || is_confirmed_ || probe_time <= match_->last_time || probe_time - match_->lag > anchor_time_) return;
+  if (++match_->miss_count >= DigestList::kMaxEntryCount && probe_time > match_->last_time + get_max_copy_lag(delay))
     match_.reset();
 }
 
@@ -70,6 +73,7 @@ bool CopyDetector::is_pending(Instant now, Instant end_time, Duration delay) con
 
 void CopyDetector::describe_copy(BoundaryPayload& last) const {
   last.copy_lag = match_ ? match_->lag : Duration{};
+  last.is_lag_measured = match_.has_value();
   last.max_lag = max_lag_;
 }
 

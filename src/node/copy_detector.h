@@ -37,9 +37,11 @@ class CopyDetector {
     Instant first_time;  // The arrival times of the matching probes.
     Instant last_time;
     Duration lag{};
+    size_t miss_count = 0;  // Of later probes that an anchor could have matched.
   };
 
   void apply_result(const ProbeResult& result, Duration delay);
+  void record_answer(Instant probe_time, Duration delay);
 
   std::optional<Instant> first_input_time_;
   Instant first_arrival_time_ = kNever;

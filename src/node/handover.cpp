@@ -47,14 +47,26 @@ bool has_similar_tail(const HashedInput& input, size_t end, const StreamTail& ta
   return match_count >= kMinMatchesPerMismatch * mismatch_count;
 }
 
+// The time of `last` is only an estimate, so input that seems to begin just before it may follow it.
+bool begins_after_tail(const InputHistory& history, const BoundaryPayload& last) {
+  const auto is_in_tail = [&](const InputHistory::Entry& entry) {
+    return last.tail.is_unique(hash_payload(entry.payload));
+  };
+  return !last.tail.runs.empty() && !last.loop_period && !last.is_lag_measured &&
+         history.find_after(last.time - kMaxLagError) == history.begin() &&
+         std::none_of(history.begin(), history.find_after(last.time + kMaxCopySkew), is_in_tail);
+}
+
 }  // namespace
 
 StreamTail read_stream_tail(const Epoch& epoch, Sequence end) {
   StreamTail reversed;
-  for (size_t count = 1; count <= kMaxTailPacketCount; ++count) {
-    const std::optional<uint64_t> hash = hash_packet(epoch, end - count);
-    if (!hash || (reversed.runs.size() == StreamTail::kMaxRunCount && hash != reversed.get_last_hash())) break;
-    reversed.append_payload(*hash);
+  if (!hash_packet(epoch, end - 1)) return {};
+  const uint64_t packet_count = std::min<uint64_t>(kMaxTailPacketCount, end - epoch.get_ring().get_span().begin);
+  for (uint64_t count = 1; count <= packet_count; ++count) {
+    const uint64_t hash = hash_packet(epoch, end - count).value_or(StreamTail::kUnknownHash);
+    if (reversed.runs.size() == StreamTail::kMaxRunCount && hash != reversed.get_last_hash()) break;
+    reversed.append_payload(hash);
   }
   return {{reversed.runs.rbegin(), reversed.runs.rend()}};
 }
@@ -89,23 +101,27 @@ std::optional<TailMatch> match_tail(const InputHistory& history, const BoundaryP
   const Duration max_lag = std::max(last.max_lag, has_overlap ? kMaxCopySkew : Duration{});
   for (auto anchor = runs.end(); anchor != runs.begin();) {
     const uint64_t hash = (--anchor)->hash;
-    if (anchor->count != 1 || !input.is_unique(hash) || std::ranges::count(runs, hash, &StreamTail::Run::hash) != 1)
-      continue;
+    if (!last.tail.is_unique(hash) || !input.is_unique(hash)) continue;
     size_t end = std::ranges::find(input.hashes, hash) - input.hashes.begin() + 1;
     bool is_exact = true;
     for (auto run = anchor + 1; run != runs.end(); ++run) {
       const size_t run_end = end + run->count;
-      while (end < std::min(run_end, input.hashes.size()) && input.hashes[end] == run->hash) ++end;
+      while (end < std::min(run_end, input.hashes.size()) &&
+             (input.hashes[end] == run->hash || run->hash == StreamTail::kUnknownHash))
+        ++end;
       is_exact &= end == run_end;
     }
     const auto start = history.begin() + static_cast<ptrdiff_t>(end);
-    if (std::chrono::abs((start - 1)->arrival_time - last.time) < max_lag && has_similar_tail(input, end, last.tail))
+    const Duration lag = (start - 1)->arrival_time - last.time;
+    const bool is_expected = last.is_lag_measured && std::chrono::abs(lag - last.copy_lag) < kMaxLagError;
+    if (std::chrono::abs(lag) < max_lag && (is_expected || has_similar_tail(input, end, last.tail)))
       return TailMatch{start, is_exact};
   }
   return {};
 }
 
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last) {
+  if (begins_after_tail(history, last)) return history.begin();
   const Instant time = last.time + last.copy_lag;
   auto start = history.find_after(time);
   Duration best_distance = Duration::max();

@@ -22,6 +22,7 @@ struct BoundaryPayload {
   std::optional<Duration> loop_period;  // After which it recurs, if the other publisher's input loops.
   StreamTail tail;                      // Ends with it, or is empty.
   Duration max_lag{};                   // As in ProbeResult.
+  bool is_lag_measured = false;
 };
 
 // The position after the predecessor's last payload, as an anchor in its tail shows it.
@@ -30,7 +31,7 @@ struct TailMatch {
   bool is_exact = false;  // The input has all payloads that follow the anchor.
 };
 
-// The packets of `epoch` before `end`, back to the first one that it lacks or cannot decrypt.
+// The packets of `epoch` before `end`. Empty if it lacks the last one or its key.
 StreamTail read_stream_tail(const Epoch& epoch, Sequence end);
 
 // The newest one that a relay's `feed` has held, with its local arrival time at the publisher.

@@ -46,6 +46,7 @@ class StreamFingerprint {
 // The last payloads of a stream, by which a successor finds its end.
 struct StreamTail {
   static constexpr size_t kMaxRunCount = 12;
+  static constexpr uint64_t kUnknownHash = 0;  // Of packets that a relay lacks.
   // Identical payloads.
   struct Run {
     uint64_t hash = 0;
@@ -61,6 +62,9 @@ struct StreamTail {
 
   void append_payload(uint64_t hash);
   bool contains(uint64_t hash) const { return std::ranges::count(runs, hash, &Run::hash) > 0; }
+  bool is_unique(uint64_t hash) const {
+    return std::ranges::count(runs, hash, &Run::hash) == 1 && std::ranges::find(runs, hash, &Run::hash)->count == 1;
+  }
   std::optional<uint64_t> get_last_hash() const {
     return runs.empty() ? std::nullopt : std::optional(runs.back().hash);
   }
