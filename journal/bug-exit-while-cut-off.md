@@ -16,3 +16,5 @@ deleted at the exit of that run, because the thread that releases packets must n
 **Cost.** One file of at most 100 kB for each such exit.
 
 **Limits.** SIGKILL, or an exit within the link's failure timeout, still loses the spans. A holder that never subscribes again with that profile cannot send them.
+
+**Later.** The file is now written each second while no edge is reachable or spans stay unacknowledged, under a lock that keeps other processes from ending the subscription. Test: `test_a_subscriber_that_is_killed_while_cut_off_loses_no_released_byte`.

@@ -14,3 +14,5 @@
 It cannot hear the ingests of an added venue.
 
 This fix caused [another bug](bug-removed-feed-reported-lost.md).
+
+**Later.** A recorded removal now tells the two cases apart, so that gateway shows the feed and records its subscribers. That test passes, as does `ALeaderRecordsTheSilentSubscriberOfAFeedThatItLacks`.

@@ -30,3 +30,5 @@ still received counted as off air. [A later fix](bug-paired-end-during-ingest-ou
 **Limit.** A publisher that reaches no node at all cannot be told from one that is switched off. Only its own health shows that.
 
 **Tests.** `MatchStartTest`, `tests/e2e/test_match_start.py`, and a case in `alerts_test.yml`.
+
+**Later.** The network view says when a publisher of each feed was last heard: `AnOffAirFeedShowsWhenAPublisherWasLastHeard`.

@@ -26,3 +26,5 @@ An outage below 0.5 s is in [bug-short-outage-at-feed-end.md](bug-short-outage-a
 **Not fixed.** A break of over 4 s ends a cut-off subscription until it returns; its own account then corrects the report. No fix is possible: a subscriber
 that is cut off and one whose host is dead send the same, which is nothing. `ACutOffSubscriberStaysAffectedThroughABreak`, an expected failure, gives the
 gateways the same messages as `ASubscriberThatDiedInOneMatchIsNotAffectedInTheNext`. Any rule that shows the first as affected bills the second a false gap.
+
+**Later.** That time is now an unknown period, with a warning in the status: `ACutOffSubscriberIsUnknownAfterABreak`.

@@ -23,3 +23,5 @@ offers no end. Their replacements demand that the standby's input prevents the e
 **Limit.** A publisher that reaches no node cannot be told from one that is switched off, so the other one's exit ends the feed.
 `AStandbyThatLostTheIngestsFirstOffersItsInput` has that expected failure.
 A standby that reaches only the archives and has input after the active publisher's end continues the feed, as a connected one would. If it is then killed, the feed stays `publisher_lost`.
+
+**Later.** Gateways now record standbys too. While one that had input is not heard, the time after the other's end is unknown: `TheTimeAfterTheEndIsUnknownWhileAStandbyWithInputIsLost`. A replaced active publisher that is not heard raises no such doubt, or every takeover would.

@@ -14,3 +14,5 @@ ledger loses its own oldest records first, however recent they are.
 
 **Not fixed.** Such a client still adds 5 records a second to the files, about 30 MB a day. A limit on the total would also refuse true records.
 `AClientThatKeepsReconnectingStopsAddingRecords` is an expected failure.
+
+**Later.** The shared allowance is now daily. Beyond 100,000 records a day a connection earns three a minute, and a subscriber with 64 unacknowledged spans reports one gap per minute. Its packet counts stay exact, and its gap time is overstated. That test passes, as do `BeyondItsDailyQuotaAConnectionAddsThreeRecordsAMinute` and `SummarizesItsGapsWhileManySpansAreUnacknowledged`.

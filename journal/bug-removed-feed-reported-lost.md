@@ -11,3 +11,5 @@
 **Tests.** `ARestartedLeaderRecordsNoEventOfARemovedFeed`, `ARestartedLeaderContinuesTheFailureOfAFeedThatItLacks`.
 
 **Limit.** If the feed had not failed at its removal, a restarted leader records what happens at that ingest, until the ingest reloads.
+
+**Later.** The removal is now a record of its own, and is no longer inferred: `ARestartedLeaderRecordsNoEventOfAFeedThatWasRemovedOffAir`.

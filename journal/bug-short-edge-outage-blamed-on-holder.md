@@ -21,3 +21,5 @@ events can have arrived (`ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay`
 
 **No fix is possible** for an edge that loses packets only towards a single holder. Whether the edge's side or the holder's side of that route drops a
 datagram, every process sends and receives the same bytes. `AnEdgeThatIsLossyOnlyTowardsItsOnlyHolderIsNotBlamedOnIt` is an expected failure.
+
+**Later.** `last_mile` now needs failed links to two edges, and one is `unknown`: `AFailedLinkToOneEdgeHasAnUnknownCause`.

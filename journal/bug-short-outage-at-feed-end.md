@@ -15,3 +15,5 @@ The new end-to-end test also showed that an exit directly after `signal_lost` re
 **Cost.** About 15 bytes in each gap's record. Record files have two new fields after each frame's list, where release 0.2.0 ignores them.
 
 **Limit.** A whole epoch of under 0.5 s that the subscriber never hears of still counts as off air. `AShortEpochThatTheSubscriberNeverHeardOfIsAGap` is expected to fail.
+
+**Later.** [Causes on evidence](evidence-for-causes.md) removed that limit: a segment that lies within a span is a gap, however short. The test passes.

@@ -13,3 +13,5 @@ resumed without another failure: that needs no recovery time.
 
 **Limit.** A span without missed packets that lies within both margins is still the venue's, up to 5 s too much. The margins are the error of the times, so smaller ones would bill true silences to the network.
 `ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatEndsWithThem` is expected to fail. Beside a publisher's start, end or loss, the excess can still be 8 s.
+
+**Later.** [Causes on evidence](evidence-for-causes.md) replaced the margins with the publisher's own segments. The venue has exactly its silence, and the test passes.

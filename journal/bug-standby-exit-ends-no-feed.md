@@ -12,3 +12,5 @@
 (model-run) restarted it while the other publisher was cut off, or waited for a failed encoder. The outage then counted as off air or as a `network` gap, without an alert, which is worse.
 
 **Tests.** `AStandbyWithoutInputEndsTheFeedOnlyIfTheActivePublisherIsLost` (expected failure), `AStandbyWithoutInputDoesNotEndTheFeedOfADisconnectedPublisher`.
+
+**Later.** Fixed by a roster of spools at the gateways, which ends a lost feed once every publisher of the match has exited in order. Tests: `PublisherPairTest`, `test_a_lost_feed_ends_when_both_publishers_have_exited_as_standbys`.

@@ -11,3 +11,5 @@
 **Test.** `AStandbyThatIsStoppedDuringItsClaimEndsTheFeed` runs the same exit sequence on a `Publisher`.
 
 **Limit.** If every reply is lost until the claim's timeout, the end is still not sent.
+
+**Later.** Its exit as a standby now ends the feed through the roster: `AStandbyWhoseClaimOnlyAnIngestHasAcceptedEndsTheFeed`.

@@ -32,7 +32,8 @@ std::optional<WallTime> find_backlog_time(const ClockReading& time, const std::v
     if (input.backlog == 0s) return std::nullopt;
     if (!input.backlog || activity.end_time || activity.last_packet_time < time.now - kEncoderTimeout) continue;
     const Instant missing_time = time.now - std::min(*input.backlog, kMaxSilence);
-    if (activity.first_packet_time < missing_time) start = std::max(start.value_or(kLongAgo), missing_time);
+    if (activity.first_packet_time < missing_time && missing_time < activity.last_packet_time)
+      start = std::max(start.value_or(kLongAgo), missing_time);
   }
   return start ? std::optional(time.to_wall_time(*start)) : std::nullopt;
 }
