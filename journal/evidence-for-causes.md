@@ -28,6 +28,8 @@ Real processes, one run each, on a loaded host. The lab's three runs had clocks 
 | Cut access links, killed and paused edges, killed gateways, at a delay of 0.8 s | | 2,833; the lab excused 2,833. None `unknown` |
 | An edge sheds 36 subscriptions | "the packets did not reach the subscriber's edges" | The edge and `uplink_saturated` |
 
+The old rules were moved, so both programs read one file of 14,203 random legacy records: the totals, 5,825 gaps and the events of three periods were equal.
+
 ## What went wrong
 
 - A subscriber that waited for its first keyframe after a venue's outage was 0.25 s beyond the event, in 1 of 96 schedules. That wait is now a state of its

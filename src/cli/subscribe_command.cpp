@@ -7,9 +7,9 @@
 #include "cli/feed_receiver.h"
 #include "cli/option_checks.h"
 #include "cli/process_setup.h"
-#include "cli/unsent_report_files.h"
 #include "monitoring/resource_report.h"
 #include "monitoring/uplink_report.h"
+#include "records/unsent_report_files.h"
 #include "runtime/signal_watcher.h"
 
 namespace feedrelay {

@@ -14,18 +14,6 @@ constexpr Duration kCheckpointSpacing = 50ms;
 // A larger difference is a step of this node's clock, or drift of the subscriber's.
 constexpr Duration kMaxClockDifference = 2s;
 constexpr Duration kMaxAge = 10 * 365 * 24h;
-// New records per connection, so that one client cannot displace the records of all others. A subscription makes two a
-// second at most, and repeats a report that exceeds the limit.
-constexpr DataRate kMaxRecordRate{50};
-constexpr double kMaxRecordBurst = 1000;
-// A connection earns records at the rate of a subscription. All connections of a client share a daily allowance beyond
-// that, which covers a surge.
-constexpr DataRate kEarnedRecordRate{3};
-constexpr Duration kQuotaPeriod = 24h;
-constexpr double kMaxUnearnedCount = 30'000;
-// Beyond this daily total, a connection earns only what a subscriber makes while it summarizes its gaps.
-constexpr double kMaxRecordCountPerClient = 100'000;
-constexpr DataRate kSummaryRecordRate{3.0 / 60};
 // A subscriber whose host still reports another subscription of the feed is dead or frozen, and not cut off. After this
 // silence it counts as ended.
 constexpr Duration kDuplicateTimeout = 8s;
@@ -105,24 +93,6 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   return true;
 }
 
-bool SubscriptionRecorder::admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded,
-                                         double count) {
-  const auto [position, is_new] = record_limits_.try_emplace({edge, forwarded.peer});
-  RecordLimit& limit = position->second;
-  limit.use_time = now;
-  limit.bucket.refill(now, kMaxRecordRate, kMaxRecordBurst);
-  ClientQuota& quota = client_quotas_.try_emplace(forwarded.client, ClientQuota{now}).first->second;
-  const DataRate earned_rate = quota.total_count < kMaxRecordCountPerClient ? kEarnedRecordRate : kSummaryRecordRate;
-  limit.earned_bucket.refill(now, earned_rate, is_new ? 0 : kMaxRecordBurst);
-  const bool is_earned = limit.earned_bucket.get_balance() >= count;
-  if (limit.bucket.get_balance() < 0 || (!is_earned && quota.unearned_count + count > kMaxUnearnedCount)) return false;
-  limit.bucket.consume(count);
-  limit.earned_bucket.consume(is_earned ? count : 0);
-  quota.unearned_count += is_earned ? 0 : count;
-  quota.total_count += count;
-  return true;
-}
-
 // `edge` has forwarded `span`, of which `record` is the new version.
 bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay, const std::string& edge,
                                         const DeliverySpan& span, const Record& record) const {
@@ -145,7 +115,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
   const auto new_count = std::ranges::count_if(report.spans, [&](const DeliverySpan& span) {
     return ledger_.find_record({series, span.index}) == nullptr;
   });
-  if (new_count > 0 && !admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) {
+  if (new_count > 0 && !quota_.admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) {
     // Its records are late, and it is not silent.
     if (const auto known = subscriptions_.find(series); known != subscriptions_.end())
       known->second.heard_time = time.now;
@@ -238,10 +208,7 @@ void SubscriptionRecorder::apply_changes(Instant now) {
 void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
   is_leader_ = is_leader;
   apply_changes(time.now);
-  std::erase_if(record_limits_, [&](const auto& entry) {
-    return time.now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
-  });
-  std::erase_if(client_quotas_, [&](const auto& entry) { return time.now - entry.second.period_start > kQuotaPeriod; });
+  quota_.expire(time.now);
   shortages_.expire(time.now);
   absl::erase_if(subscriptions_, [&](const auto& entry) {
     return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;

@@ -8,10 +8,10 @@
 #include <string>
 #include <tuple>
 
-#include "base/token_bucket.h"
 #include "records/edge_shortages.h"
 #include "records/ledger.h"
 #include "records/record_messages.h"
+#include "records/record_quota.h"
 #include "routing/network_config.h"
 
 namespace feedrelay {
@@ -61,20 +61,9 @@ class SubscriptionRecorder {
     std::optional<Instant> rejection_time;  // When its rights ended, by its edge or by its certificate.
     bool is_replacement = false;            // It has ended the silence of an earlier subscription.
   };
-  struct ClientQuota {
-    Instant period_start;
-    double unearned_count = 0;  // Of the records in the period, like `total_count`.
-    double total_count = 0;
-  };
-  struct RecordLimit {
-    TokenBucket bucket;
-    TokenBucket earned_bucket;  // Empty at the first record, so that reconnecting gains nothing.
-    Instant use_time;
-  };
 
   bool has_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
-  bool admit_records(Instant now, const std::string& edge, const ForwardedReport& forwarded, double count);
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   bool is_confirmed(const ClockReading& time, Duration delay, const std::string& edge, const DeliverySpan& span,
                     const Record& record) const;
@@ -98,8 +87,7 @@ class SubscriptionRecorder {
   uint64_t applied_change_ = 0;
   std::set<std::tuple<std::string, std::string, PeerId>>
       rejected_clients_;  // With their connections, since the last review.
-  std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
-  std::map<std::string, ClientQuota> client_quotas_;
+  RecordQuota quota_;
   ShortageLog shortages_;
   Instant listen_time_ = kLongAgo;
   bool is_leader_ = false;

@@ -1,4 +1,4 @@
-#include "cli/unsent_report_files.h"
+#include "records/unsent_report_files.h"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
