@@ -11,6 +11,15 @@ target_compile_options(verifier_receiver PRIVATE -fno-sanitize=all)
 target_link_options(verifier_receiver PRIVATE -fno-sanitize=all)
 set_target_properties(verifier_receiver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+# The program of e2e/test_upgrade.py. It shares the objects of feedrelay.
+set(seal_symbol _ZN9feedrelay13ControlCipher4sealERKNS_13ControlHeaderESt4spanIKhLm18446744073709551615EEPh)
+set(version_symbol _ZN9feedrelay15get_own_versionEv)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+add_executable(feedrelay-later-release e2e/later_release.cpp $<TARGET_OBJECTS:feedrelay>)
+target_link_libraries(feedrelay-later-release PRIVATE $<TARGET_PROPERTY:feedrelay,LINK_LIBRARIES>)
+target_compile_definitions(feedrelay-later-release PRIVATE SEAL_SYMBOL="${seal_symbol}" VERSION_SYMBOL="${version_symbol}")
+target_link_options(feedrelay-later-release PRIVATE LINKER:--wrap=${seal_symbol},--wrap=${version_symbol})
+
 # Simulations with seeds that guided no fix: consecutive ones from first_seed on. Never change it to make a test pass.
 if(NOT FEEDRELAY_SANITIZERS)
   set(first_seed 1000000)

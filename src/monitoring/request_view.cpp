@@ -33,7 +33,8 @@ json create_request_views(const NetworkConfig& config, const NodeSummaries& summ
                           {!summary->load.value().is_overdue, requests.state}};
       if (requests.state == RequestOutcome::kRejected) counts.try_emplace(answer.key, 0);
       for (const uint32_t id : requests.requester_ids) {
-        Answer& best = answers.try_emplace(std::pair{std::string_view(requests.client), id}, answer).first->second;
+        const std::pair<std::string_view, uint32_t> requester{requests.client, id};
+        Answer& best = answers.try_emplace(requester, answer).first->second;
         if (best.rank < answer.rank) best = answer;
       }
     }

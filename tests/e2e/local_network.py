@@ -49,6 +49,7 @@ class LocalNetwork:
         self.config_path = directory / "network.toml"
         self.host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
         self.processes = {}
+        self.program = FEEDRELAY  # Of the processes that start from now on.
         run_feedrelay("init", directory)
         self.edit_config("127.0.0.1", self.host)
 
@@ -67,7 +68,7 @@ class LocalNetwork:
 
     def start_process(self, name, *arguments):
         with open(self.directory / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen([FEEDRELAY, *map(str, arguments)], stderr=log)
+            self.processes[name] = subprocess.Popen([self.program, *map(str, arguments)], stderr=log)
         return self.processes[name]
 
     def start_nodes(self, *names):
