@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "link/overload_detector.h"
+#include "link/load_meter.h"
 
 namespace feedrelay {
 namespace {
@@ -28,13 +28,11 @@ constexpr double kBusyHostUtilization = 0.65;
 // Of what an overloaded worker has served. The rest lets the remaining subscriptions catch up.
 constexpr double kRetainedFraction = 0.95;
 // Until a worker has measured the effect of a new limit.
-constexpr Duration kSettleTime = OverloadDetector::kMeasurementTime;
+constexpr Duration kSettleTime = LoadMeter::kMeasurementTime;
 // An uplink's limit rises until it is too high again. Newcomers wait until it has stood for longer than that takes.
 constexpr Duration kUplinkProbeTime = 3s;
 // Subscriptions of nearly the same rank do not displace each other, so that noise in two edges' limits moves none.
 constexpr double kDisplaceableFraction = 0.1;
-// Nor does any, until the limit has recovered from the last cut.
-constexpr Duration kDisplacementDelay = 1s;
 
 }  // namespace
 
@@ -67,7 +65,9 @@ void LoadShedder::set_served(Subscription& subscription, bool is_served) {
 }
 
 DataRate LoadShedder::get_cost(FeedKey feed, DataRate bitrate) const {
-  return bitrate * (bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed) ? kFeedStartCost : 1);
+  return bitrate * (has_feed_costs_ && bottleneck_ == Denial::kCpuSaturated && !served_counts_.contains(feed)
+                        ? kFeedStartCost
+                        : 1);
 }
 
 DataRate LoadShedder::get_own_room() const {
@@ -76,26 +76,32 @@ DataRate LoadShedder::get_own_room() const {
 
 DataRate LoadShedder::get_room_for_moves() const {
   const bool is_probing = sample_time_ - uplink_overload_time_ < kUplinkProbeTime;
-  return shed_count_ > 0 || is_probing ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
+  return shed_count_ > 0 || is_probing || has_lag_ ? DataRate{} : std::max(DataRate{}, capacity_ - served_load_);
 }
 
 std::vector<PeerId> LoadShedder::update(Instant now, const WorkerLoad& load) {
+  // Subscriptions that were added since the last update may exceed the limit.
+  std::vector<PeerId> changed_peers = apply_limit();
   estimate_capacity(now, load);
   adjust_limit(now, load);
+  if (load.starved_rank) {
+    shed_from(*load.starved_rank);
+    raise_time_ = now;
+  }
   spdlog::log(is_saturated() ? spdlog::level::debug : spdlog::level::trace,
               "CPU {:.2f}, host {:.2f}, uplink {:.2f}, served fraction {:.2f}; serves {:.1f} of {:.1f} Mbit/s, and has "
               "shed {} of {}",
               load.cpu_utilization, load.host_utilization, load.uplink_utilization, load.served_fraction,
               served_load_.to_mbps(), capacity_.to_mbps(), shed_count_, subscriptions_.size());
-  displaceable_rank_.reset();
-  if (limit_ >= kUnlimitedRate) return {};
-  return apply_limit(now);
+  for (const PeerId peer : apply_limit()) changed_peers.push_back(peer);
+  return changed_peers;
 }
 
 // Fixed costs are extrapolated too, so the estimate is too low until the load is near it.
 void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
   const double elapsed = to_seconds(std::min<Duration>(now - std::exchange(sample_time_, now), kEdgeReportInterval));
   const double weight = 1 - std::exp(-elapsed / to_seconds(kAveragingTime));
+  has_lag_ = load.has_lag;
   is_busy_ = load.cpu_utilization >= kSaturatedUtilization;
   has_gateway_shortage_ = load.has_gateway_shortage;
   mean_utilization_ += (load.cpu_utilization - mean_utilization_) * weight;
@@ -108,13 +114,12 @@ void LoadShedder::estimate_capacity(Instant now, const WorkerLoad& load) {
   peak_cost_ = std::clamp(cost + (peak_cost_ - cost) * std::exp(-elapsed / to_seconds(kPeakCostMemory)), cost,
                           cost * kMaxCostSwing);
   const DataRate cpu_capacity = DataRate{(kSaturatedUtilization + kPriorUtilization) / peak_cost_} - prior_load_;
-  const bool has_uplink_sample = load.uplink_utilization > 0 && served_load_ > DataRate{};
+  const bool has_uplink_sample = load.uplink_utilization > 0 && !served_counts_.empty();
   const DataRate uplink_capacity =
       has_uplink_sample ? served_load_ * (kSaturatedUtilization / load.uplink_utilization) : kUnlimitedRate;
   capacity_ = load.is_overloaded() ? DataRate{} : std::min(cpu_capacity, uplink_capacity);
   estimate_host_capacity(elapsed, load.host_utilization);
   const bool is_uplink_limited = load.is_overloaded() ? load.is_uplink_limited : uplink_capacity < cpu_capacity;
-  if (load.is_overloaded()) overload_time_ = now;
   if (load.is_overloaded() && is_uplink_limited) uplink_overload_time_ = now;
   bottleneck_ = is_uplink_limited || now - uplink_overload_time_ < kUplinkProbeTime ? Denial::kUplinkSaturated
                                                                                     : Denial::kCpuSaturated;
@@ -137,22 +142,54 @@ void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
   if (now < (load.is_overloaded() ? cut_time_ + kSettleTime : std::max(cut_time_, raise_time_) + kAveragingTime / 2))
     return;
   if (load.is_overloaded()) {
-    limit_ = served_load_ * (load.served_fraction * kRetainedFraction);
+    limit_ = find_limit(load);
     spdlog::log(served_counts_.empty() ? spdlog::level::debug : spdlog::level::warn,
-                "the edge is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
+                "the node is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
                 get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.
     if (!load.is_uplink_limited) {
       mean_utilization_ = 1;
-      mean_sent_load_ = mean_load_ = served_load_ * load.served_fraction;
+      mean_sent_load_ = mean_load_ = limit_ * (1 / kRetainedFraction);
     }
     cut_time_ = now;
   } else if (shed_count_ == 0) {
     limit_ = kUnlimitedRate;
+  } else if (load.served_fraction != WorkerLoad::kNotMeasured && load.has_lag) {
+    // Nobody lacks a packet yet, so the limit follows the measurement until the floor, and not only its dips.
+    if (!load.is_at_floor) limit_ = std::max(limit_, find_limit(load));
+    if (!load.is_at_floor) cut_time_ = now;
   } else if (capacity_ > limit_) {
     raise_limit();
     raise_time_ = now;
   }
+}
+
+// The load of the first subscriptions that fit the measured capacity together with their feeds.
+DataRate LoadShedder::find_limit(const WorkerLoad& load) const {
+  const double feed_cost = has_feed_costs_ ? load.feed_cost : 0;
+  std::vector<std::pair<DataRate, DataRate>> prefixes;  // The load, and the bitrate of its feeds.
+  std::set<FeedKey> feeds;
+  std::pair<DataRate, DataRate> total;
+  DataRate capacity;
+  for (const auto& [key, subscription] : subscriptions_) {
+    total.first += subscription.bitrate;
+    if (feeds.insert(subscription.feed).second) total.second += subscription.bitrate;
+    prefixes.push_back(total);
+    if (subscription.is_served) capacity = (total.first + total.second * feed_cost) * load.served_fraction;
+  }
+  DataRate limit;
+  for (const auto& [prefix_load, feed_load] : prefixes) {
+    if (prefix_load * (1 / kRetainedFraction) + feed_load * feed_cost <= capacity) limit = prefix_load;
+  }
+  // One byte per second absorbs rounding.
+  return limit + DataRate{1};
+}
+
+void LoadShedder::shed_from(ServiceRank rank) {
+  DataRate load{1};
+  for (auto entry = subscriptions_.begin(); entry != subscriptions_.lower_bound({rank}); ++entry)
+    load += entry->second.bitrate;
+  limit_ = std::min(limit_, load);
 }
 
 void LoadShedder::raise_limit() {
@@ -171,14 +208,15 @@ void LoadShedder::raise_limit() {
   if (load > served_load_) limit_ = std::max(limit_, load + DataRate{1});
 }
 
-std::vector<PeerId> LoadShedder::apply_limit(Instant now) {
+std::vector<PeerId> LoadShedder::apply_limit() {
+  displaceable_rank_.reset();
+  if (limit_ >= kUnlimitedRate) return {};
   std::vector<PeerId> changed_peers;
   const DataRate displaceable_load = std::min(limit_, served_load_) * (1 - kDisplaceableFraction);
-  const bool is_settled = now - overload_time_ > kDisplacementDelay;
   DataRate load;
   for (auto& [key, subscription] : subscriptions_) {
     load += subscription.bitrate;
-    if (is_settled && load <= displaceable_load) displaceable_rank_ = key.rank;
+    if (load <= displaceable_load) displaceable_rank_ = key.rank;
     if (subscription.is_served == (load <= limit_)) continue;
     set_served(subscription, load <= limit_);
     changed_peers.push_back(key.peer);

@@ -25,11 +25,15 @@ class LoadShedder {
     auto operator<=>(const Key&) const = default;
   };
 
+  // Without `has_feed_costs`, each subscription's bitrate includes the cost of receiving its feed.
+  explicit LoadShedder(bool has_feed_costs = true) : has_feed_costs_(has_feed_costs) {}
+
   // Call it before update. `bitrate` is positive.
   void set_typical_bitrate(DataRate bitrate);
   // While the edge sheds load, a subscription that ranks behind the served ones is shed at once.
   void add_subscription(const Key& key, FeedKey feed, DataRate bitrate);
   void remove_subscription(const Key& key);
+  bool contains(const Key& key) const { return subscriptions_.contains(key); }
   bool is_served(const Key& key) const { return subscriptions_.at(key).is_served; }
 
   // Call it a few times a second. Returns the subscriptions whose state has changed.
@@ -63,10 +67,13 @@ class LoadShedder {
   void estimate_capacity(Instant now, const WorkerLoad& load);
   void estimate_host_capacity(double elapsed_seconds, double host_utilization);
   void adjust_limit(Instant now, const WorkerLoad& load);
+  DataRate find_limit(const WorkerLoad& load) const;
+  void shed_from(ServiceRank rank);
   void raise_limit();
-  std::vector<PeerId> apply_limit(Instant now);
+  std::vector<PeerId> apply_limit();
   void set_served(Subscription& subscription, bool is_served);
 
+  bool has_feed_costs_;
   std::map<Key, Subscription> subscriptions_;
   DataRate served_load_;
   std::map<FeedKey, size_t> served_counts_;  // Without zeros.
@@ -77,6 +84,7 @@ class LoadShedder {
   std::optional<ServiceRank> displaceable_rank_;
 
   Instant sample_time_ = kLongAgo;
+  bool has_lag_ = false;
   bool is_busy_ = false;
   bool has_gateway_shortage_ = false;
   DataRate prior_load_;
@@ -90,7 +98,6 @@ class LoadShedder {
   double peak_cost_ = 0;  // Utilization per byte per second. A maximum that decays.
   DataRate capacity_ = kUnlimitedRate;
   DataRate host_capacity_ = kUnlimitedRate;
-  Instant overload_time_ = kLongAgo;
   Instant uplink_overload_time_ = kLongAgo;
   Denial bottleneck_ = Denial::kCpuSaturated;
 };

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxAdvertisedHoles = 24;
 constexpr Duration kRelayTickPeriod = 68ms;
+// The rate of a shorter time depends on its keyframes.
+constexpr Duration kMinRateDuration = 1s;
 
 size_t limit_packet_count(double count, size_t max_count) {
   return static_cast<size_t>(std::clamp(count, 2.0, static_cast<double>(max_count)));
@@ -47,6 +49,18 @@ const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
   return summary_;
 }
 
+DataRate FeedOutput::measure_rate() const {
+  const Epoch* epoch = feed_.find_newest_epoch();
+  if (epoch == nullptr || epoch->get_ring().is_empty()) return {};
+  const PacketRing& ring = epoch->get_ring();
+  const SequenceRange span = ring.get_span();
+  const Duration duration = std::max(epoch->get_last_slot(), epoch->get_slot(*ring.find(span.end - 1))) -
+                            epoch->get_slot(*ring.find(span.begin));
+  if (duration < kMinRateDuration) return epoch->get_wire_rate();
+  const DataRate rate{static_cast<double>(span.get_size()) * epoch->get_mean_wire_size() / to_seconds(duration)};
+  return std::min(rate, epoch->get_wire_rate());
+}
+
 Duration FeedOutput::get_tick_period() const {
   return is_last_hop_ ? get_edge_tick_period(feed_.get_parameters().delay) : kRelayTickPeriod;
 }
@@ -63,6 +77,7 @@ bool FeedOutput::advance(Instant now, bool has_spare_cpu) {
   deadline_ = kNever;
   if (waiting_since_ == kNever) waiting_since_ = now;
   bool has_advanced = false;
+  batch_slot_ = now + feed_.get_parameters().delay;
   for (const auto& epoch : feed_.get_epochs()) has_advanced |= advance_epoch(now, *epoch, has_spare_cpu);
   if (deadline_ == kNever) {
     waiting_since_ = kNever;
@@ -147,6 +162,8 @@ bool FeedOutput::advance_epoch(Instant now, Epoch& epoch, bool has_spare_cpu) {
   for (Sequence sequence = begin; sequence < epoch.sendable_end; ++sequence) {
     if (const Packet* packet = ring.find(sequence)) bucket_.consume(static_cast<double>(packet->get_wire_size()));
   }
+  const Sequence oldest = epoch.late_arrivals.empty() ? begin : std::ranges::min(epoch.late_arrivals);
+  if (const Packet* packet = ring.find(oldest)) batch_slot_ = std::min(batch_slot_, epoch.get_slot(*packet));
   forward_late_arrivals(epoch);
   if (epoch.sendable_end < end) deadline_ = now;
   if (begin < end) fresh_batch_time_ = now;

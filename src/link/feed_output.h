@@ -48,6 +48,10 @@ class FeedOutput {
   bool advance(Instant now, bool has_spare_cpu);
   // How often advance has returned true.
   uint64_t get_batch_count() const { return batch_count_; }
+  // The earliest slot of the last batch.
+  Instant get_batch_slot() const { return batch_slot_; }
+  // The mean rate of the held packets with their headers, which may be far below the declared one.
+  DataRate measure_rate() const;
   // When advance has to be called again, unless packets arrive before.
   Instant get_deadline() const { return std::min(deadline_, tick_time_); }
 
@@ -79,6 +83,7 @@ class FeedOutput {
   TokenBucket bucket_;
   uint64_t seen_version_ = 0;
   uint64_t batch_count_ = 0;
+  Instant batch_slot_;
   Instant waiting_since_ = kNever;
   Instant fresh_since_ = kNever;  // As waiting_since_, without the late arrivals.
   Instant fresh_batch_time_ = kLongAgo;

@@ -10,11 +10,11 @@ namespace feedrelay {
 namespace {
 
 constexpr double kBatchBytes = kPacketsPerSend * kFullPacketBytes;
-// Rates as multiples of the link's demand. The guarantee is served before any other link's excess. The cap bounds what
-// a peer can obtain with loss reports.
-constexpr double kGuaranteeFactor = 1.1;
+// Rates as multiples of the link's demand. Beyond its allowance, a link gets only the time that the others leave. The
+// cap bounds what a peer can obtain with loss reports.
+constexpr double kAllowanceFactor = 1.25;
 constexpr double kCapFactor = 2.5;
-constexpr Duration kGuaranteeBurst = 250ms;
+constexpr Duration kAllowanceBurst = 250ms;
 constexpr double kRescueFactor = 0.05;
 constexpr Duration kRescueBurst = 500ms;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
@@ -31,8 +31,6 @@ constexpr Duration kRareProbeInterval = 600ms;
 constexpr int kProbesPerRarePadding = 8;
 // The longest interval between a gateway's reports on one path. With several paths, it answers every progress message.
 constexpr Duration kGatewaySilence = 300ms;
-// The peer needs about this long to regain what a lag has cost it.
-constexpr Duration kLagMemory = 500ms;
 constexpr Duration kDegradedAfter = 300ms;
 // What the fields of a LinkProgress before its entries can take.
 constexpr size_t kProgressHeaderBytes = 80;
@@ -65,7 +63,13 @@ LinkSender::~LinkSender() { scheduler_.remove_link(*this); }
 void LinkSender::set_service_terms(Instant now, const ServiceTerms& terms) {
   set_permitted_feed(terms.feed);
   const bool was_guaranteed = is_guaranteed_;
-  scheduler_.set_rank(now, *this, terms.rank, terms.is_guaranteed);
+  const bool was_queued = is_queued_;
+  scheduler_.dequeue_link(*this);
+  rank_ = terms.rank;
+  is_guaranteed_ = terms.is_guaranteed;
+  is_shed_ = terms.is_suspended;
+  for (const auto& stream : streams_) stream->set_audience(get_audience());
+  if (was_queued) scheduler_.enqueue_link(now, *this);
   if (is_guaranteed_ && !was_guaranteed && overload_interval_ == kMaxProgressInterval) {
     needs_progress_ = true;
     scheduler_.wake_link(now, *this);
@@ -90,6 +94,7 @@ void LinkSender::update_load(Instant now) {
   load_ = {.slack = 1h,
            .interval = scheduler_.limits_probes(now) ? std::max(usual_idle_interval_, idle_interval_) : idle_interval_,
            .margin = 1h};
+  slack_floor_ = {};
   for (const auto& stream : streams_) {
     const Feed& feed = stream->get_feed();
     // A feed that is catching up has little margin, but must not make the link frantic.
@@ -99,6 +104,9 @@ void LinkSender::update_load(Instant now) {
     load_.slack = std::min(load_.slack, slack);
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
+    slack_floor_ =
+        std::max(slack_floor_,
+                 scheduler_.is_uplink_measured() ? delay / 2 : get_slack_floor(delay, stream->get_demand().reserve));
     stream->defer_backlog(now);
   }
   update_interval(now);
@@ -154,7 +162,7 @@ void LinkSender::update_interval(Instant now) {
   if (follows_ticks()) load_.interval = tick_period;
 }
 
-bool LinkSender::is_within_guarantee(Instant now) const { return service_time_ <= now + kGuaranteeBurst; }
+Instant LinkSender::get_allowance_time() const { return service_time_ - kAllowanceBurst; }
 
 SendStream* LinkSender::find_most_urgent_stream(Instant now, Instant& slot) {
   SendStream* most_urgent = nullptr;
@@ -204,11 +212,15 @@ bool LinkSender::is_rate_available(Instant now, const SendStream& stream, Instan
   return send_deadline_ <= now;
 }
 
-size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const {
+size_t LinkSender::get_batch_limit(Instant now, const SendStream& stream, uint8_t path_index, Duration margin) const {
   // A backlog leaves in batches little larger than the fresh ones, unless its packets are nearly due.
   const DataRate rate = stream.get_feed().get_wire_rate() *
                         std::max(1.0, get_pacing_factor(margin, stream.get_feed().get_parameters().delay) / 8);
-  const Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
+  Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
+  // A turn of a slow feed costs more than its packets do, so a late worker has more capacity with fewer turns. But each
+  // repair round waits for one.
+  if (scheduler_.is_late() || scheduler_.has_lag(now))
+    duration = std::clamp((margin - slack_floor_) / 4, scheduler_.get_tick_period(), scheduler_.get_max_lag());
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
   const size_t path_limit = catch_up_.limit_batch(paths_.get_batch_limit(path_index));
@@ -217,7 +229,7 @@ size_t LinkSender::get_batch_limit(const SendStream& stream, uint8_t path_index,
   return std::min(feed_limit, may_burst ? kMaxBurstPackets : path_limit);
 }
 
-bool LinkSender::send_batch(Instant now) {
+bool LinkSender::send_batch(Instant now, size_t max_packets) {
   send_deadline_ = kNever;
   Instant slot;
   SendStream* stream = find_most_urgent_stream(now, slot);
@@ -240,7 +252,7 @@ bool LinkSender::send_batch(Instant now) {
   }
   send_deadline_ = kNever;
 
-  const size_t batch_limit = get_batch_limit(*stream, *path_index, slot - now);
+  const size_t batch_limit = std::min(max_packets, get_batch_limit(now, *stream, *path_index, slot - now));
   // A send costs as much as 20 packets do, so repairs and the packets that they displace wait for the next batch.
   const Duration time_left = get_planned_time_left(*stream, slot - now);
   const Instant hold_end =
@@ -261,10 +273,17 @@ bool LinkSender::send_batch(Instant now) {
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
-  // A late worker guarantees only the rate below which it is overloaded, so no link can starve without an overload.
-  const double factor = scheduler_.is_late() ? kRepairFactor : kGuaranteeFactor;
-  const DataRate guaranteed_rate = std::max(load_.demand * factor, DataRate{bytes / to_seconds(kGuaranteeBurst)});
-  if (is_within_guarantee(now)) service_time_ += guaranteed_rate.get_duration(bytes);
+  // What a link sends in idle time is no debt.
+  if (get_allowance_time() <= now) {
+    const DataRate allowed_rate =
+        std::max(load_.demand * kAllowanceFactor, DataRate{bytes / to_seconds(kAllowanceBurst)});
+    service_time_ = std::max(service_time_, now) + allowed_rate.get_duration(bytes);
+  }
+  if (batch.size > batch.repair_count) {
+    fresh_slot_ = batch.epoch->get_slot(*batch.packets[batch.size - 1]);
+    scheduler_.count_fresh_bytes(bytes * static_cast<double>(batch.size - batch.repair_count) /
+                                 static_cast<double>(batch.size));
+  }
   is_paced_ = pacing_bucket_.get_balance() < 0 || paths_.is_paced(*path_index, has_backlog);
   if (may_protect(now, *stream, batch, *path_index)) protect_batch(now, *stream, batch, *path_index);
   if (catch_up_.is_active() && stream->count_waiting_bytes() == 0) catch_up_.stop();
@@ -313,7 +332,7 @@ bool LinkSender::may_protect(Instant now, const SendStream& stream, const Batch&
 void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) {
   // With a long delay, only a lag calls for copies and parity. They must not prolong one that lasts.
   rescue_bucket_.refill(now, load_.demand * kRescueFactor, load_.demand.get_bytes(kRescueBurst));
-  const bool may_rescue = rescue_bucket_.get_balance() > 0 && !scheduler_.is_late();
+  const bool may_rescue = rescue_bucket_.get_balance() > 0;
   const auto packets = batch.get_packets();
   for (const bool is_repair : {true, false}) {
     const auto part = is_repair ? packets.first(batch.repair_count) : packets.subspan(batch.repair_count);
@@ -327,7 +346,8 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
         now, {.packets = part,
               .path_index = path_index,
               .is_repair = is_repair,
-              .time_left = may_rescue ? margin - stream.get_demand().reserve : get_planned_time_left(stream, margin),
+              .time_left = may_rescue && (is_repair || !scheduler_.is_late()) ? margin - stream.get_demand().reserve
+                                                                              : get_planned_time_left(stream, margin),
               .is_behind = pacing_bucket_.get_balance() < 0});
   }
 }
@@ -368,7 +388,8 @@ Duration LinkSender::choose_overload_interval(Instant now) const {
     return 0s;
   if (!is_guaranteed_ && scheduler_.is_short_of_cpu(now) && now - last_batch_time_ > scheduler_.get_max_lag())
     return kMaxProgressInterval;
-  return scheduler_.is_late() || scheduler_.has_late_input(now) ? scheduler_.get_max_lag() : 0s;
+  return scheduler_.is_late() || scheduler_.has_lag(now) || scheduler_.has_late_input(now) ? scheduler_.get_max_lag()
+                                                                                           : 0s;
 }
 
 Instant LinkSender::get_deadline() const {
@@ -389,9 +410,9 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
   const bool is_degraded =
       now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
   // A subscriber with a guarantee has been admitted here, so only the cause of its own lag concerns it.
-  const bool is_overloaded = connection_.get_peer().is_node
-                                 ? scheduler_.lacks_capacity() || !scheduler_.has_time_for_another_stream()
-                             : is_guaranteed_ ? scheduler_.is_overloaded() || now - lag_time_ < kLagMemory
+  const bool is_overloaded = connection_.get_peer().is_node ? scheduler_.lacks_capacity() || scheduler_.has_lag(now) ||
+                                                                  !scheduler_.has_time_for_another_stream()
+                             : is_guaranteed_ ? scheduler_.is_overloaded() || scheduler_.has_lag(now)
                                               : scheduler_.lacks_capacity();
   const LinkCondition condition = scheduler_.is_draining()                          ? LinkCondition::kDraining
                                   : is_overloaded || scheduler_.has_late_input(now) ? LinkCondition::kOverloaded

@@ -20,6 +20,8 @@ class Scheduler;
 
 class LinkSender {
  public:
+  using QueueKey = std::pair<Instant, uint64_t>;
+
   // A peer that is a node may pull any feed. A client may pull only the feed given to set_permitted_feed.
   LinkSender(Instant now, Scheduler& scheduler, Connection& connection);
   ~LinkSender();
@@ -49,23 +51,23 @@ class LinkSender {
 
   // For the scheduler.
   // Sends one batch, or returns false and sets send_deadline_.
-  bool send_batch(Instant now);
+  bool send_batch(Instant now, size_t max_packets);
   // Two stages of loading what send_batch reads into the CPU cache, after the link itself.
   void prefetch_members() const;
   void prefetch_buffers() const;
-  bool has_work(Instant now) {
-    Instant slot;
-    return find_most_urgent_stream(now, slot) != nullptr;
-  }
+  // Sets next_slot_ if so.
+  bool has_work(Instant now) { return find_most_urgent_stream(now, next_slot_) != nullptr; }
   // Sends due progress messages and copies.
   void handle_timers(Instant now);
   Instant get_deadline() const;
-  // True while the link has used no more than its feeds' rate and a small share for repairs.
-  bool is_within_guarantee(Instant now) const;
+  // From when on the link has used no more than its feeds' rate and its allowance for repairs and catch-up.
+  Instant get_allowance_time() const;
   void remove_streams_of(const FeedOutput& output);
   // The supply of the feed of `stream` has changed.
   void announce_offer(Instant now, const SendStream& stream);
 
+  // The subscription of a client.
+  Audience get_audience() const { return {rank_, is_guaranteed_ || is_shed_ ? 1U : 0U}; }
   void apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, bool is_newest);
   bool may_send_train(Instant now, const SendStream& stream);
   bool keeps_idle_interval(Instant now) const;
@@ -76,7 +78,7 @@ class LinkSender {
   bool is_single_stream() const { return streams_.size() == 1 && paths_.get_count() == 1; }
   // Batches, repairs and progress leave together, at the ticks of the feed's output.
   bool follows_ticks() const { return has_time_for_ticks_ && can_append_progress(); }
-  size_t get_batch_limit(const SendStream& stream, uint8_t path_index, Duration margin) const;
+  size_t get_batch_limit(Instant now, const SendStream& stream, uint8_t path_index, Duration margin) const;
   // True if a progress message should leave with a batch at `now`.
   bool is_progress_due(Instant now) const;
   // When a progress message is sent by itself, unless a batch has carried one.
@@ -129,13 +131,16 @@ class LinkSender {
 
   // The scheduler's bookkeeping.
   uint64_t id_;
-  ServiceRank rank_ = kRelayRank;
+  ServiceRank rank_;
   bool is_guaranteed_;
-  // A virtual clock: when the guaranteed rate would have sent what the link has sent. While the link is queued, the
-  // time since then is its lag.
-  Instant service_time_ = kLongAgo;
-  Instant lag_time_ = kLongAgo;  // When the lag last exceeded a tick.
-  LinkLoss loss_;                // Without the site.
+  bool is_shed_ = false;
+  Instant next_slot_;            // Of the most urgent packet, while the link is queued.
+  Instant fresh_slot_ = kNever;  // Of the last fresh packet that was sent.
+  Duration slack_floor_{};
+  Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
+  QueueKey queue_key_;
+  Instant enqueue_time_ = kNever;  // Since when it has waited for a turn.
+  LinkLoss loss_;                  // Without the site.
   bool is_queued_ = false;
   bool has_backlog_ = false;  // Its last turn has left packets to send.
   bool is_paced_ = false;     // The last batch was cut short by a rate limit, and more packets wait.

@@ -166,12 +166,13 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
     requests_.unknown_feeds.erase(request.feed);
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
-  // Of the relays, the one that has added to the load most recently is the first to lack packets, and to move.
-  if (peer.is_node && request.mode == PullMode::kLive && !(*stream)->is_live())
-    scheduler_.set_rank(now, *this, {kRelayRank.negated_priority, WallTime{now.time_since_epoch()}}, true);
   needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
-  if (!connection_.get_peer().is_node) (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
-  scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
+  if (!peer.is_node) {
+    (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
+    (*stream)->set_audience(get_audience());
+  }
+  // Receiving a feed would take its time from the subscriptions that are served.
+  if (!is_shed_) scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());
 }
 
 std::vector<FeedProgress> LinkSender::describe_streams(Instant now, LinkProgress& progress) {

@@ -1,8 +1,8 @@
 #include "link/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
-#include <cmath>
-#include <numbers>
 
 #include "base/prefetch.h"
 
@@ -14,6 +14,8 @@ constexpr size_t kMaxBatchesPerPoll = 32;
 // The first links get their next turn before the last ones, however few there are.
 constexpr size_t kMaxBatchesPerLatePoll = 8;
 constexpr uint64_t kMaxPacketsPerPoll = 2048;
+// A send costs as much CPU time as this many packets in it.
+constexpr size_t kSendCostPackets = 20;
 // A slow uplink sends for up to three times kUplinkBurst, because each burst costs a wake-up.
 constexpr double kSlowUplinkBurstBytes = 48e3;
 // A host's queue holds at least this.
@@ -35,6 +37,11 @@ uint64_t hash_site(const Connection& connection) {
                    mix_bits(load_integer<uint64_t>(address.ip.data())) + load_integer<uint64_t>(&address.ip[8]));
 }
 
+double count_received_bytes(const Feed& feed) {
+  const FeedCounters& counters = feed.get_counters();
+  return static_cast<double>(counters.received_payload_bytes + counters.received_packets * kMediaOverheadBytes);
+}
+
 }  // namespace
 
 uint64_t Scheduler::add_link(LinkSender& link) {
@@ -49,16 +56,14 @@ void Scheduler::remove_link(LinkSender& link) {
 
 void Scheduler::dequeue_link(LinkSender& link) {
   if (!std::exchange(link.is_queued_, false)) return;
-  for (LinkQueue* queue : {&overdue_queue_, &paced_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_})
-    std::erase(*queue, &link);
+  if (deadline_queue_.erase(link.queue_key_) + spare_queue_.erase(link.queue_key_) == 0)
+    rank_queue_.erase({link.rank_, link.queue_key_.second});
 }
 
-void Scheduler::set_rank(Instant now, LinkSender& link, ServiceRank rank, bool is_guaranteed) {
-  const bool was_queued = link.is_queued_;
+void Scheduler::requeue_link(Instant now, LinkSender& link) {
+  if (!link.is_queued_) return;
   dequeue_link(link);
-  link.rank_ = rank;
-  link.is_guaranteed_ = is_guaranteed;
-  if (was_queued) wake_link(now, link);
+  enqueue_link(now, link);
 }
 
 LinkSender* Scheduler::find_link(uint64_t id) const {
@@ -68,39 +73,54 @@ LinkSender* Scheduler::find_link(uint64_t id) const {
 
 void Scheduler::enqueue_link(Instant now, LinkSender& link) {
   link.is_queued_ = true;
-  if (!link.is_guaranteed_) {
-    best_effort_queue_.push_back(&link);
-  } else if (!link.is_within_guarantee(now)) {
-    excess_queue_.push_back(&link);
-  } else if (detector_.is_late()) {
-    guaranteed_queue_.insert(
-        std::ranges::upper_bound(guaranteed_queue_, link.service_time_, {}, &LinkSender::service_time_), &link);
-  } else {
-    (link.is_paced_ ? paced_queue_ : guaranteed_queue_).push_back(&link);
+  link.enqueue_time_ = std::min(link.enqueue_time_, now);
+  link.queue_key_ = {is_served(link) ? link.get_allowance_time() : kNever, ++enqueue_count_};
+  if (link.queue_key_.first > now) {
+    spare_queue_.emplace(link.queue_key_, &link);
+    return;
+  }
+  link.queue_key_.first = link.next_slot_ - link.slack_floor_;
+  if (link.is_paced_) {
+    // Its batches are small, and its rate limit does not let it make up for a wait behind the bursts of the others.
+    link.queue_key_.first -= get_max_lag();
+  } else if (now - loss_time_ < kLossMemory && !is_late()) {
+    // A full uplink drops the end of each tick. If the same links came last every time, they would receive nothing,
+    // and their loss would look like that of their own last miles.
+    link.queue_key_.first += random_.draw_duration(0s, get_max_lag());
+  }
+  deadline_queue_.emplace(link.queue_key_, &link);
+}
+
+void Scheduler::advance_queues(Instant now) {
+  while (!spare_queue_.empty() && spare_queue_.begin()->first.first <= now)
+    requeue_link(now, *spare_queue_.begin()->second);
+  if (!policy_.is_last_hop || !is_late() || !(is_cut_ || is_overloaded())) return;
+  while (!deadline_queue_.empty() && deadline_queue_.begin()->first.first <= now) {
+    LinkSender* link = deadline_queue_.begin()->second;
+    deadline_queue_.erase(deadline_queue_.begin());
+    rank_queue_.emplace(std::pair(link->rank_, link->queue_key_.second), link);
   }
 }
 
-void Scheduler::promote_overdue_links(Instant now) {
-  while (!guaranteed_queue_.empty() && now - guaranteed_queue_.front()->service_time_ > get_max_lag()) {
-    LinkSender* link = guaranteed_queue_.front();
-    guaranteed_queue_.pop_front();
-    overdue_queue_.insert(std::ranges::upper_bound(overdue_queue_, link->rank_, {}, &LinkSender::rank_), link);
-  }
-}
-
-Scheduler::LinkQueue& Scheduler::get_first_queue() {
-  if (!overdue_queue_.empty()) return overdue_queue_;
-  if (!paced_queue_.empty()) return paced_queue_;
-  if (!guaranteed_queue_.empty()) return guaranteed_queue_;
-  return excess_queue_.empty() ? best_effort_queue_ : excess_queue_;
+LinkSender* Scheduler::pop_link() {
+  const auto pop = [](auto& queue) {
+    LinkSender* link = queue.begin()->second;
+    // The addresses of each stage come from what the one before has loaded.
+    auto next = queue.erase(queue.begin());
+    if (next != queue.end()) (next++)->second->prefetch_buffers();
+    if (next != queue.end()) (next++)->second->prefetch_members();
+    if (next != queue.end()) prefetch_object(*next->second);
+    link->is_queued_ = false;
+    return link;
+  };
+  return !rank_queue_.empty() ? pop(rank_queue_) : pop(deadline_queue_.empty() ? spare_queue_ : deadline_queue_);
 }
 
 void Scheduler::wake_link(Instant now, LinkSender& link) {
-  if (link.is_queued_) return;
-  // A link that has waited for its own rate limit keeps its lag, or it would get one small batch per round of the
-  // queue.
-  const Duration kept_lag = link.has_backlog_ && detector_.is_late() ? get_max_lag() : 0s;
-  link.service_time_ = std::max(link.service_time_, now - kept_lag);
+  if (link.is_queued_ && !is_late()) return;
+  // A link without media has at most a message to send, which costs little.
+  if (!link.has_work(now)) link.next_slot_ = now;
+  dequeue_link(link);
   enqueue_link(now, link);
 }
 
@@ -117,8 +137,10 @@ FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
   }
   Feed* feed = provider_.open_feed(now, name);
   if (feed == nullptr) return nullptr;
-  return outputs_.emplace_back(Output{std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop, tick_phase_), now})
-      .output.get();
+  outputs_.push_back({.output = std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop, tick_phase_),
+                      .last_stream_time = now,
+                      .received_bytes = count_received_bytes(*feed)});
+  return outputs_.back().output.get();
 }
 
 void Scheduler::close_output(Instant now, const std::string& name) {
@@ -144,36 +166,24 @@ bool Scheduler::has_gateway_shortage(Instant now) const {
 
 bool Scheduler::lacks_cpu_time(Instant now) const {
   return has_late_input(now) || !has_time_for_another_stream() ||
-         (is_late() && !is_pacing() && !(is_overloaded() && detector_.is_uplink_limited()));
+         (is_late() && !is_pacing() && !(is_overloaded() && meter_.is_uplink_limited()));
 }
 
 Instant Scheduler::poll(Instant now, Input input) {
   if (!lacks_cpu_time(now)) spare_cpu_time_ = now;
-  if ((is_overloaded() && !detector_.is_uplink_limited()) || !has_time_for_another_stream()) shortage_time_ = now;
+  if ((is_overloaded() && !meter_.is_uplink_limited()) || !has_time_for_another_stream()) shortage_time_ = now;
   const bool is_overdue = utilization_ >= kFullUtilization && now - deadline_ > kLongDelayBatchingInterval;
   lateness_ = std::clamp(now - deadline_, is_running_ ? lateness_ : 0ms, kMaxCompensatedLateness);
   deadline_ =
       std::max(now, run_poll(now, input.is_partial ? std::max<size_t>(input.datagram_count, 1) : kMaxPacketsPerPoll));
   is_running_ = deadline_ == now;
-  detect_overload(now, input, is_overdue);
+  const bool has_output = !rank_queue_.empty() || !deadline_queue_.empty() || is_advance_pending_;
+  meter_.record_poll(now,
+                     has_output && uplink_bucket_.get_balance() < 0 ? LoadMeter::Backlog::kUplink
+                     : has_output || input.is_partial || is_overdue ? LoadMeter::Backlog::kCpu
+                                                                    : LoadMeter::Backlog::kNone,
+                     tick_period_);
   return deadline_;
-}
-
-void Scheduler::detect_overload(Instant now, Input input, bool is_overdue) {
-  using Backlog = OverloadDetector::Backlog;
-  Backlog backlog = input.is_partial ? Backlog::kInput : Backlog::kNone;
-  if (!overdue_queue_.empty() || !guaranteed_queue_.empty() || !paced_queue_.empty() || is_advance_pending_)
-    backlog = uplink_bucket_.get_balance() < 0 ? Backlog::kUplink : Backlog::kOutput;
-  // A paced link may be overdue for a moment on a worker that keeps up.
-  const bool exceeds_max_lag =
-      !overdue_queue_.empty() && now - overdue_queue_.back()->service_time_ > get_max_lag() + tick_period_ / 2;
-  const bool was_late = detector_.is_late();
-  detector_.record_poll(
-      now, {backlog, sent_bytes_, uplink_sample_.demand, tick_period_, is_overdue, exceeds_max_lag, input_wait_});
-  if (was_late || !detector_.is_late()) return;
-  guaranteed_queue_.insert(guaranteed_queue_.end(), paced_queue_.begin(), paced_queue_.end());
-  paced_queue_.clear();
-  std::ranges::stable_sort(guaranteed_queue_, {}, &LinkSender::service_time_);
 }
 
 Instant Scheduler::run_poll(Instant now, size_t max_packets) {
@@ -183,11 +193,11 @@ Instant Scheduler::run_poll(Instant now, size_t max_packets) {
   if (now >= probe_time_) probe_waiting_links(now);
   // A feed's next batch waits until the last one has left, so that all peers get the same runs. A late worker may never
   // reach its last links.
-  const auto is_backlogged = [this] { return guaranteed_queue_.size() >= kMaxBatchesPerPoll && !detector_.is_late(); };
+  const auto is_backlogged = [this] { return deadline_queue_.size() >= kMaxBatchesPerPoll && !is_late(); };
   Instant deadline = is_backlogged() ? kNever : advance_outputs(now);
   const bool was_backlogged = is_backlogged();
   deadline = std::min(deadline, serve_links(now, max_packets));
-  is_advance_pending_ = was_backlogged && guaranteed_queue_.empty();
+  is_advance_pending_ = was_backlogged && deadline_queue_.empty();
   if (is_advance_pending_) deadline = now;
   while (has_few_links() && !timers_.empty() && find_timer_link(timers_.top()) == nullptr) timers_.pop();
   if (!timers_.empty()) deadline = std::min(deadline, timers_.top().first);
@@ -202,16 +212,18 @@ LinkSender* Scheduler::find_timer_link(const Timer& timer) const {
 
 Instant Scheduler::advance_outputs(Instant now) {
   Instant deadline = kNever;
-  bool has_advanced = false;
   for (Output& entry : outputs_) {
     announce_offer(now, entry);
     if (entry.output->advance(now, !is_short_of_cpu(now) && !is_late())) {
-      has_advanced = true;
-      for (const FeedOutput::Reader& reader : entry.output->get_readers()) wake_link(now, *reader.link);
+      for (const FeedOutput::Reader& reader : entry.output->get_readers()) {
+        if (reader.link->is_queued_) continue;
+        // This spares a look at the link's streams, which are not in the CPU cache.
+        if (!reader.link->has_backlog_) reader.link->next_slot_ = entry.output->get_batch_slot();
+        enqueue_link(now, *reader.link);
+      }
     }
     deadline = std::min(deadline, entry.output->get_deadline());
   }
-  if (has_advanced && now - loss_time_ < kLossMemory && !detector_.is_late()) rotate_tick_order();
   return deadline;
 }
 
@@ -236,80 +248,124 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
   uplink_bucket_.refill(now, uplink_rate_,
                         burst_bytes + uplink_rate_.get_bytes(std::min(lateness_, kMaxUplinkLateness)));
   const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + max_packets;
-  for (size_t batch_count = 0; !get_first_queue().empty();) {
-    if (detector_.is_late()) promote_overdue_links(now);
+  for (size_t batch_count = 0; !rank_queue_.empty() || !deadline_queue_.empty() || !spare_queue_.empty();) {
+    advance_queues(now);
     // A paced link does not wait until the uplink has sent another link's burst.
-    if (uplink_bucket_.get_balance() < (paced_queue_.empty() ? 0 : -uplink_rate_.get_bytes(kUplinkBurst))) {
+    const bool may_overdraw = !is_late() && !deadline_queue_.empty() && deadline_queue_.begin()->second->is_paced_;
+    if (uplink_bucket_.get_balance() < (may_overdraw ? -uplink_rate_.get_bytes(kUplinkBurst) : 0)) {
       const Instant ready_time = uplink_bucket_.get_ready_time(burst_bytes - uplink_rate_.get_bytes(kUplinkBurst));
       extend_pacing(ready_time);
       return align_deadline(ready_time, kUplinkBurst / 2);
     }
-    if (batch_count == (detector_.is_late() ? kMaxBatchesPerLatePoll : kMaxBatchesPerPoll) ||
+    if (batch_count == (is_late() ? kMaxBatchesPerLatePoll : kMaxBatchesPerPoll) ||
         counters_.fresh_packets + counters_.repair_packets >= packet_limit)
       return now;
-    // A link that waits in the excess queue earns its guarantee again meanwhile.
-    if ((!overdue_queue_.empty() || !guaranteed_queue_.empty()) && !excess_queue_.empty()) {
-      LinkSender* waiting = excess_queue_.front();
-      excess_queue_.pop_front();
-      enqueue_link(now, *waiting);
-    }
-    LinkQueue& queue = get_first_queue();
-    LinkSender* link = queue.front();
-    queue.pop_front();
-    // The addresses of each stage come from what the one before has loaded.
-    if (queue.size() > 2) prefetch_object(*queue[2]);
-    if (queue.size() > 1) queue[1]->prefetch_members();
-    if (!queue.empty()) queue[0]->prefetch_buffers();
-    link->is_queued_ = false;
-    const uint64_t previous_bytes = sent_bytes_;
-    if (link->send_batch(now)) {
-      if (!link->is_guaranteed_) spare_bytes_ += sent_bytes_ - previous_bytes;
-      ++batch_count;
-      const bool has_work = link->has_work(now);
-      link->is_paced_ &= has_work;
-      link->has_backlog_ = has_work;
-      if (has_work && !link->is_queued_) enqueue_link(now, *link);
-    } else {
-      link->has_backlog_ = link->send_deadline_ != kNever;
-    }
-    schedule_timer(*link);
+    batch_count += give_turn(now, *pop_link(), kMaxBurstPackets) ? 1 : 0;
   }
   return kNever;
+}
+
+bool Scheduler::give_turn(Instant now, LinkSender& link, size_t max_packets) {
+  link.enqueue_time_ = kNever;
+  const uint64_t previous_bytes = sent_bytes_;
+  const bool has_sent = link.send_batch(now, max_packets);
+  if (has_sent) {
+    if (!link.is_guaranteed_) spare_bytes_ += sent_bytes_ - previous_bytes;
+    link.has_backlog_ = link.has_work(now);
+    link.is_paced_ &= link.has_backlog_;
+    if (link.has_backlog_ && !link.is_queued_) enqueue_link(now, link);
+  } else {
+    link.has_backlog_ = link.send_deadline_ != kNever;
+  }
+  schedule_timer(link);
+  return has_sent;
 }
 
 void Scheduler::review_outputs(Instant now) {
   review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
   demand_ = uplink_sample_.demand = {};
-  stream_count_ = 0;
+  stream_count_ = shed_feed_count_ = 0;
   uplink_sample_.time = now;
   uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
   uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
   uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
   std::vector<std::string> unused_feeds;
   std::vector<LinkSender*> live_links;
+  LoadMeter::Sample sample;
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
+    const bool is_shed = feed.get_offer().is_shed_here;
+    int guaranteed_count = 0;
     for (const auto& [stream, link] : entry.output->get_readers()) {
       entry.last_stream_time = now;
       if (!stream->is_live()) continue;
       ++stream_count_;
       demand_ += feed.get_wire_rate();
-      if (link->is_guaranteed_) uplink_sample_.demand += feed.get_wire_rate();
+      guaranteed_count += link->is_guaranteed_ && !is_shed ? 1 : 0;
       live_links.push_back(link);
     }
+    shed_feed_count_ += is_shed ? 1 : 0;
+    uplink_sample_.demand += feed.get_wire_rate() * guaranteed_count;
+    const DataRate rate = entry.output->measure_rate();
+    sample.output_rate += rate * guaranteed_count;
+    if (guaranteed_count > 0) sample.input_rate += rate;
+    const double received_bytes = count_received_bytes(feed);
+    received_bytes_ += received_bytes - std::exchange(entry.received_bytes, received_bytes);
     tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
     review_demand(now, entry);
     feed.expire(now);
   }
-  sample_loss(std::move(live_links));
+  // A link is listed once per feed.
+  std::ranges::sort(live_links, {}, &LinkSender::id_);
+  live_links.erase(std::unique(live_links.begin(), live_links.end()), live_links.end());
+  review_slack(now, live_links, sample);
+  sample_loss(live_links);
   for (const std::string& name : unused_feeds) close_output(now, name);
 }
 
-void Scheduler::sample_loss(std::vector<LinkSender*> links) {
-  // A link is listed once per feed.
-  std::ranges::sort(links, {}, &LinkSender::id_);
-  links.erase(std::unique(links.begin(), links.end()), links.end());
+// Serving by deadline gives the links that wait for this worker the same slack. The median is not that of a link which
+// has less for a reason of its own.
+void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample) {
+  std::vector<Duration> slacks;
+  for (const LinkSender* link : links) {
+    const bool has_media = link->is_queued_ || now - link->last_batch_time_ < get_max_lag();
+    if (is_served(*link) && has_media && link->fresh_slot_ != kNever)
+      slacks.push_back(link->fresh_slot_ - link->slack_floor_ - now);
+  }
+  if (!slacks.empty()) {
+    const auto median = slacks.begin() + std::ssize(slacks) / 2;
+    std::ranges::nth_element(slacks, median);
+    sample.slack = *median;
+  }
+  sample.sent_bytes = static_cast<double>(sent_bytes_);
+  sample.fresh_bytes = fresh_bytes_;
+  sample.received_bytes = received_bytes_;
+  sample.feed_cost = feed_cost_;
+  sample.max_lag = get_max_lag();
+  sample.input_wait = input_wait_;
+  // The reports of an edge's subscribers wait with the input, in every repair round.
+  if (sample.slack && policy_.is_last_hop) *sample.slack -= 2 * input_wait_;
+  meter_.record_sample(now, sample);
+  if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
+  const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
+    const LinkSender& link = *entry.second;
+    return link.is_guaranteed_ && link.fresh_slot_ - link.slack_floor_ < now - tick_period_ &&
+           now - link.enqueue_time_ > 2 * tick_period_;
+  });
+  starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;
+  if (is_late())
+    spdlog::trace("slack {:.0f} ms above the floor, lag {:.0f} ms, input wait {:.0f} ms, served fraction {:.2f}",
+                  to_milliseconds(sample.slack.value_or(0s)), to_milliseconds(meter_.get_lag()),
+                  to_milliseconds(input_wait_), meter_.get_served_fraction());
+
+  const bool is_cut = (is_cut_ || meter_.is_at_floor()) &&
+                      std::ranges::any_of(links_, [](const auto& entry) { return entry.second->is_shed_; });
+  if (std::exchange(is_cut_, is_cut) == is_cut) return;
+  for (LinkSender* link : links) requeue_link(now, *link);
+}
+
+void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
   double lost_count = 0;
   for (LinkSender* link : links) {
     // A full uplink affects the best path too, and the loss of a worse one is that path's own.
@@ -342,24 +398,38 @@ void Scheduler::sample_loss(std::vector<LinkSender*> links) {
   loss_time_ = uplink_sample_.time;
 }
 
-// A full uplink drops the end of each tick. If the same links came last every time, they would receive nothing, and
-// their loss would look like that of their own last miles.
-void Scheduler::rotate_tick_order() {
-  rotation_ = std::fmod(rotation_ + std::numbers::phi, 1);
-  const auto offset = static_cast<ptrdiff_t>(rotation_ * static_cast<double>(guaranteed_queue_.size()));
-  std::rotate(guaranteed_queue_.begin(), guaranteed_queue_.begin() + offset, guaranteed_queue_.end());
-}
-
 // The peer of a link that gets no turn must not take the worker for dead.
 void Scheduler::probe_waiting_links(Instant now) {
   probe_time_ = now + tick_period_ / 4;
-  for (const LinkQueue* queue : {&overdue_queue_, &guaranteed_queue_, &excess_queue_, &best_effort_queue_}) {
-    for (LinkSender* link : *queue) {
-      if (detector_.is_late() && now - link->service_time_ > tick_period_) link->lag_time_ = now;
-      if (link->follows_ticks() &&
-          now - link->last_progress_time_ > std::max(tick_period_ * 9 / 8, link->get_probe_delay()))
-        link->send_progress(now);
+  const auto is_due = [&](const LinkSender& link) {
+    return link.follows_ticks() &&
+           now - link.last_progress_time_ > std::max(tick_period_ * 9 / 8, link.get_probe_delay());
+  };
+  // With slow feeds, probes without media would cost as much as the turns that they delay, and soon replace them all.
+  std::vector<LinkSender*> links;
+  for (const auto& [key, link] : deadline_queue_) {
+    if (is_due(*link) && uplink_bucket_.get_balance() >= 0) links.push_back(link);
+  }
+  for (LinkSender* link : links) {
+    dequeue_link(*link);
+    give_turn(now, *link, kSendCostPackets);
+  }
+  const auto probe_links = [&](const auto& queue) {
+    for (const auto& [key, link] : queue) {
+      if (is_due(*link)) link->send_progress(now);
     }
+  };
+  probe_links(rank_queue_);
+  probe_links(deadline_queue_);
+  probe_links(spare_queue_);
+}
+
+void Scheduler::check_invariants() const {
+  // A link that is not served takes no turn while a served one within its allowance waits.
+  for (const auto& [key, link] : deadline_queue_) FEEDRELAY_CHECK(link->is_queued_ && link->queue_key_ == key);
+  for (const auto& [key, link] : spare_queue_) {
+    FEEDRELAY_CHECK(link->is_queued_ && link->queue_key_ == key);
+    FEEDRELAY_CHECK(key.first != kNever || !link->is_guaranteed_);
   }
 }
 

@@ -1,9 +1,9 @@
 // Everything that one worker sends downstream leaves through its scheduler.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <memory>
 #include <queue>
 #include <string>
@@ -13,7 +13,7 @@
 #include "base/random.h"
 #include "connection/input_wait.h"
 #include "link/link_sender.h"
-#include "link/overload_detector.h"
+#include "link/load_meter.h"
 #include "link/uplink_meter.h"
 #include "link/worker_load.h"
 
@@ -29,21 +29,24 @@ class FeedProvider {
   virtual void close_feed(Instant now, Feed& feed) = 0;
 };
 
-// Links take turns of one batch, in these classes:
-// 1. Links within their guaranteed rate, so that the catch-up of one peer cannot starve another. Paced links go first:
-//    their batches are small, and their rate limit does not let them make up for a wait behind the bursts of the
-//    others. Once the worker is late, the link with the largest lag goes first instead, so that the buffers of all
-//    peers absorb a short shortage together. Links beyond the maximum lag precede those, in the order of ServiceRank,
-//    so that the last ones bear all of a longer shortage.
-// 2. Links above that rate.
-// 3. Links without a guarantee.
+// Links take turns of one batch. Served links go by the earliest deadline, so in a shortage all of them spend their
+// slack together, and nobody lacks a packet while anybody has time to spare. Links that have been shed are served too,
+// until that slack reaches its floor. There the subscriptions go by rank, so that the last ones bear whatever the
+// shedding has not removed. The time that remains goes to the links that have exceeded their allowance for
+// repairs and catch-up, and then to those that are not served.
 class Scheduler {
  public:
   Scheduler(FeedProvider& provider, uint64_t seed)
       : provider_(provider), random_(seed), tick_phase_(random_.draw_duration(0s, 1s)) {}
 
+  // The worker also receives the feeds, at kFeedCost.
+  void set_receives_feeds() { feed_cost_ = kFeedCost; }
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
-  void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
+  // A rate that `is_measured` is probed until packets are lost, and their repairs take the rest of the floor.
+  void set_uplink_rate(DataRate rate, bool is_measured = false) {
+    uplink_rate_ = rate;
+    is_uplink_measured_ = is_measured;
+  }
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);
@@ -72,6 +75,8 @@ class Scheduler {
   // The sum of the live streams' rates, a few times a second.
   DataRate get_demand() const { return demand_; }
   DataRate get_uplink_rate() const { return uplink_rate_; }
+  // Of the feeds with live streams, those that this node has shed.
+  size_t get_shed_feed_count() const { return shed_feed_count_; }
   bool is_draining() const { return is_draining_; }
   bool is_overloaded() const { return get_load().is_overloaded(); }
   // True already while the overload is being measured, and for as long as the node is full.
@@ -92,10 +97,16 @@ class Scheduler {
   bool has_gateway_shortage(Instant now) const;
   // Without the utilizations.
   WorkerLoad get_load() const {
-    return {.served_fraction = detector_.get_served_fraction(), .is_uplink_limited = detector_.is_uplink_limited()};
+    return {.served_fraction = meter_.get_served_fraction(),
+            .is_uplink_limited = meter_.is_uplink_limited(),
+            .feed_cost = meter_.is_uplink_limited() ? 0 : feed_cost_,
+            .has_lag = has_lag(review_time_),
+            .starved_rank = starved_rank_,
+            .is_at_floor = meter_.is_at_floor() || is_cut_};
   }
   // A few times a second.
   const UplinkSample& get_uplink_sample() const { return uplink_sample_; }
+  void check_invariants() const;
 
  private:
   friend class LinkSender;
@@ -103,9 +114,10 @@ class Scheduler {
   // Below this, a late poll is one that the host has batched with others.
   static constexpr double kFullUtilization = 0.97;
   static constexpr Duration kLateInputMemory = 500ms;
+  static constexpr Duration kLagMemory = 500ms;
   static constexpr Duration kShortageMemory = 2500ms;
   static constexpr Duration kUplinkBurst = 4ms;
-  // Leaves a subscription that has just started, and then fails over, the time for its repairs.
+  // A busy period that costs more slack is no burst of work. The rest of the slack is the time for moves.
   static constexpr int kMaxLagTickCount = 4;
   // The shortest train is 20 ms of this rate.
   static constexpr DataRate kMinTrainRate = DataRate::from_mbps(3);
@@ -114,9 +126,10 @@ class Scheduler {
     std::unique_ptr<FeedOutput> output;
     Instant last_stream_time;
     uint64_t announced_version = 0;
+    double received_bytes = 0;  // Of the feed, at the last review.
   };
   using Timer = std::pair<Instant, uint64_t>;
-  using LinkQueue = std::deque<LinkSender*>;
+  using LinkQueue = absl::btree_map<LinkSender::QueueKey, LinkSender*>;
 
   bool lacks_cpu_time(Instant now) const;
 
@@ -124,7 +137,6 @@ class Scheduler {
   uint64_t add_link(LinkSender& link);
   void remove_link(LinkSender& link);
   void wake_link(Instant now, LinkSender& link);
-  void set_rank(Instant now, LinkSender& link, ServiceRank rank, bool is_guaranteed);
   void schedule_timer(LinkSender& link);
   bool has_long_delay() const { return tick_period_ > get_edge_tick_period(kLongDelay); }
   FeedOutput* open_output(Instant now, const std::string& name);
@@ -134,6 +146,7 @@ class Scheduler {
     sent_packets_ += packet_count;
     sent_bytes_ += bytes;
   }
+  void count_fresh_bytes(double bytes) { fresh_bytes_ += bytes; }
   // The trains to all other relays together take at most the rate of one feed, after a burst of one second of that.
   bool has_train_budget(Instant now, DataRate feed_rate) {
     const DataRate rate = std::max(feed_rate, kMinTrainRate);
@@ -143,7 +156,9 @@ class Scheduler {
   void charge_train(size_t bytes) { train_bucket_.consume(static_cast<double>(bytes)); }
   void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
-  bool is_late() const { return detector_.is_late(); }
+  bool is_late() const { return meter_.is_late(); }
+  // True while the links lag by more than a tick for lack of capacity, and until their peers have regained that.
+  bool has_lag(Instant now) const { return now - lag_time_ < kLagMemory; }
   bool is_input_late() const { return input_wait_ > kMaxInputWait; }
   Duration get_input_wait() const { return input_wait_; }
   Duration get_tick_period() const { return tick_period_; }
@@ -151,28 +166,31 @@ class Scheduler {
   Duration get_lateness() const { return lateness_; }
   // True if a burst is short on the uplink.
   bool has_fast_uplink() const { return uplink_rate_.get_bytes(kUplinkBurst) > kMaxBurstPackets * kFullPacketBytes; }
+  bool is_uplink_measured() const { return is_uplink_measured_; }
   bool has_spare_uplink() const { return demand_ < uplink_rate_ * 0.8; }
   const LinkPolicy& get_policy() const { return policy_; }
 
   LinkSender* find_link(uint64_t id) const;
   Duration get_max_lag() const { return kMaxLagTickCount * tick_period_; }
+  bool is_served(const LinkSender& link) const { return link.is_guaranteed_ || (link.is_shed_ && !is_cut_); }
   void enqueue_link(Instant now, LinkSender& link);
   void dequeue_link(LinkSender& link);
-  void promote_overdue_links(Instant now);
-  // The queue to serve next, which is empty only if all are.
-  LinkQueue& get_first_queue();
+  void advance_queues(Instant now);
+  LinkSender* pop_link();
+  void requeue_link(Instant now, LinkSender& link);
   // Null if `timer` is stale.
   LinkSender* find_timer_link(const Timer& timer) const;
   // Such a worker mostly sleeps, so waking up for an outdated timer costs more than replacing the timer.
   bool has_few_links() const { return links_.size() <= 8; }
   Instant run_poll(Instant now, size_t max_packets);
-  void detect_overload(Instant now, Input input, bool is_overdue);
   Instant advance_outputs(Instant now);
   void run_timers(Instant now);
   Instant serve_links(Instant now, size_t max_packets);
+  // Returns true if `link`, which is not queued, has sent a batch.
+  bool give_turn(Instant now, LinkSender& link, size_t max_packets);
   void review_outputs(Instant now);
-  void sample_loss(std::vector<LinkSender*> links);
-  void rotate_tick_order();
+  void review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample);
+  void sample_loss(const std::vector<LinkSender*>& links);
   void probe_waiting_links(Instant now);
   // Lowers the demand for the feed of `entry` to what its streams still need.
   void review_demand(Instant now, Output& entry);
@@ -192,7 +210,12 @@ class Scheduler {
   uint64_t sent_packets_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t spare_bytes_ = 0;  // See UplinkSample.
-  OverloadDetector detector_;
+  double fresh_bytes_ = 0;
+  double received_bytes_ = 0;
+  double feed_cost_ = 0;
+  LoadMeter meter_;
+  Instant lag_time_ = kLongAgo;
+  bool is_cut_ = false;  // The slack has reached its floor since links were shed.
   UplinkSample uplink_sample_;
   Duration tick_period_ = get_edge_tick_period(kLongDelay);
   Instant deadline_ = kNever;  // What the last poll returned.
@@ -203,6 +226,7 @@ class Scheduler {
   Instant shortage_time_ = kLongAgo;
   double utilization_ = 0;
   double previous_utilization_ = 0;
+  size_t shed_feed_count_ = 0;
   size_t stream_count_ = 0;          // Live ones, at the last review.
   bool is_advance_pending_ = false;  // The last poll has left the feeds' next batches to the following one.
 
@@ -211,19 +235,21 @@ class Scheduler {
   Instant review_time_ = kLongAgo;
   Instant probe_time_ = kLongAgo;
   Instant loss_time_ = kLongAgo;  // Of the last review with more than ordinary loss.
-  double rotation_ = 0;           // As a fraction of the queue.
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
-  LinkQueue overdue_queue_;
-  LinkQueue paced_queue_;
-  LinkQueue guaranteed_queue_;
-  LinkQueue excess_queue_;
-  LinkQueue best_effort_queue_;
+  // The subscriptions at the floor of a worker that lacks capacity.
+  absl::btree_map<std::pair<ServiceRank, uint64_t>, LinkSender*> rank_queue_;
+  std::optional<ServiceRank> starved_rank_;
+  LinkQueue deadline_queue_;
+  // By the time at which a link is within its allowance again, which is kNever for one that is not served.
+  LinkQueue spare_queue_;
+  uint64_t enqueue_count_ = 0;
   // An entry is stale unless it equals its link's timer_deadline_.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 
   DataRate uplink_rate_ = kUnlimitedRate;
+  bool is_uplink_measured_ = false;
   TokenBucket uplink_bucket_;
   TokenBucket train_bucket_;
   Instant pacing_end_ = kLongAgo;

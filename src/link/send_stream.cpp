@@ -97,7 +97,9 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, const Re
                                  kClockNoise
                            : kNever;
   demand_ = {.first_slot = std::clamp(first_slot, now, now + delay + 2s),
-             .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay};
+             .reserve = std::clamp<Duration>(request.reserve, 0s, delay) + one_way_delay,
+             .audience = request.audience,
+             .stream_count = 1};
   // A healthy chain takes less. A peer that is short of CPU time seems far away, and would make every upstream link
   // send small batches and parity, to it and to all others.
   if (delay > kLongDelay) limit_reserve(delay / 10);

@@ -46,6 +46,8 @@ class SendStream {
   bool is_live() const { return mode_ == PullMode::kLive; }
   const Demand& get_demand() const { return demand_; }
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
+  // In place of the one that the peer's request names.
+  void set_audience(const Audience& audience) { demand_.audience = is_live() ? audience : Audience{}; }
   Instant get_request_time() const { return request_time_; }
 
   // Returns true if `request` starts a new pull.

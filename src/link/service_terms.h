@@ -8,14 +8,12 @@
 
 namespace feedrelay {
 
-// Before every subscription.
-inline constexpr ServiceRank kRelayRank{INT64_MIN};
-
 struct ServiceTerms {
   std::string feed;  // Empty if the peer may pull none.
   ServiceRank rank;
   bool is_guaranteed = false;  // Otherwise the link gets only what all others leave.
-  bool is_suspended = false;   // The subscription waits for capacity.
+  // The edge has no capacity for the subscription. It is served like the others until their slack reaches its floor.
+  bool is_suspended = false;
 
   bool operator==(const ServiceTerms&) const = default;
 };

@@ -65,6 +65,13 @@ constexpr Duration get_reorder_allowance(Duration slack) {
 // ticks in a row can be lost within the failure timeout.
 constexpr Duration get_edge_tick_period(Duration delay) { return get_failure_timeout(delay) * 10 / 29; }
 
+// The time before its slot at which a packet has to leave, at the latest, for three repair rounds on the remaining
+// hops. `reserve` is their one-way delay. A node that lacks capacity spends the time above this floor before it sheds
+// load.
+constexpr Duration get_slack_floor(Duration delay, Duration reserve) {
+  return std::clamp<Duration>(reserve + 3 * (2 * reserve + get_edge_tick_period(delay)), delay / 5, delay / 2);
+}
+
 // What a receiver asks for in place of its idle interval once a probe is overdue.
 constexpr Duration get_fast_probe_interval(Duration delay) { return get_failure_timeout(delay) / 4; }
 

@@ -24,7 +24,7 @@ struct UplinkSample {
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.
   DataRate demand;
-  size_t waiting_count = 0;    // Suspended subscriptions. On a gateway, 1 if the demand exceeds the limit.
+  size_t waiting_count = 0;    // Shed subscriptions or feeds, and 1 for a gateway's demand above the limit.
   int lossy_review_count = 0;  // Consecutive reviews with more than ordinary loss.
   std::vector<LinkLoss> links;
 };

@@ -14,6 +14,7 @@ constexpr int kMinSearchWidth = 2;
 // The duplicates and reviews of more searching feeds than this would be a considerable part of a node's load.
 constexpr int kFewFeeds = 4;
 constexpr Duration kPausePerFeed = 3ms;
+constexpr Duration kLoadSampleInterval = 100ms;
 
 }  // namespace
 
@@ -105,6 +106,18 @@ void FeedTable::forget_link(const FeedSource* link) {
   needs_review_ = true;
 }
 
+void FeedTable::shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load) {
+  if (now - shed_time_ < kLoadSampleInterval) return;
+  shed_time_ = now;
+  const WorkerLoad load = get_load();
+  if (!shedder_.needs_update(load)) return;
+  std::vector<const Feed*> feeds;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.feed.demand.first_slot != kNever) feeds.push_back(&entry.feed);
+  }
+  shedder_.update(now, load, feeds);
+}
+
 size_t FeedTable::count_live_feeds() const {
   return static_cast<size_t>(std::ranges::count_if(
       entries_, [](const auto& held) { return held.second.scheduler.get_current_source() != nullptr; }));
@@ -139,7 +152,9 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
+      const FeedShedder::State state = shedder_.get_state(name);
       entry.scheduler.set_share(share);
+      entry.scheduler.set_shortage(now, state.shortage, state.is_suspended);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
       searching_count_ += entry.scheduler.is_searching() ? 1 : 0;
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/feed_shedder.h"
 #include "node/relay.h"
 #include "routing/range_scheduler.h"
 
@@ -53,6 +54,8 @@ class FeedTable {
   // See ChurnLimiter.
   void set_damped(bool is_damped) { is_damped_ = is_damped; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
+  // For a gateway or an ingest, before each review.
+  void shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load);
   size_t count_live_feeds() const;
   void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
@@ -97,6 +100,8 @@ class FeedTable {
   std::map<std::string, Entry> entries_;
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
+  FeedShedder shedder_;
+  Instant shed_time_ = kLongAgo;
   int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
   bool is_short_of_cpu_ = false;

@@ -17,8 +17,12 @@ constexpr Duration kSendRateWindow = 250ms;
 
 LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Entry& entry, DataRate configured_rate) {
   const std::lock_guard lock(mutex_);
-  loads_[worker_index].served_fraction = entry.load.served_fraction;
-  loads_[worker_index].is_uplink_limited = entry.load.is_uplink_limited;
+  WorkerLoad& load = loads_[worker_index];
+  const double cpu_utilization = load.cpu_utilization;
+  load = entry.load;
+  load.cpu_utilization = cpu_utilization;
+  // The worker has all of the node's feeds, and only its share of their streams.
+  load.feed_cost *= static_cast<double>(loads_.size());
   const UplinkSample previous = std::exchange(uplink_samples_[worker_index], entry.uplink);
   if (const double elapsed = to_seconds(entry.uplink.time - previous.time); elapsed > 0) {
     const DataRate rate{(entry.uplink.sent_bytes - previous.sent_bytes) / elapsed};
@@ -34,6 +38,7 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
   totals_.stream_rate = std::accumulate(stream_rates_.begin(), stream_rates_.end(), DataRate{});
   totals_.uplink_rate =
       std::min(meter_.get_limit(), configured_rate * (configured_rate < kUnlimitedRate ? kMediaShare : 1));
+  totals_.is_uplink_measured = meter_.get_limit() < configured_rate;
   totals_.is_full =
       demand_ * kRepairFactor > meter_.get_limit() || meter_.has_common_loss() ||
       std::ranges::any_of(uplink_samples_, [](const UplinkSample& sample) { return sample.waiting_count > 0; });
@@ -63,7 +68,10 @@ WorkerLoad LoadBoard::get_load() const {
                    .host_utilization = host_utilization_};
   // A limit that is only an experiment moves no subscription.
   for (WorkerLoad load : loads_) {
-    if (meter_.is_experiment() && load.is_uplink_limited) load.served_fraction = 1;
+    if (meter_.is_experiment() && load.is_uplink_limited) {
+      load.served_fraction = WorkerLoad::kNotMeasured;
+      load.starved_rank.reset();
+    }
     total.merge(load);
   }
   // Links that lose packets have no time to wait until the workers are late as well.

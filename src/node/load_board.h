@@ -18,7 +18,8 @@ class LoadBoard {
   };
   struct Totals {
     DataRate stream_rate;
-    DataRate uplink_rate;             // What all workers together may send.
+    DataRate uplink_rate;  // What all workers together may send.
+    bool is_uplink_measured = false;
     uint64_t confirmation_count = 0;  // See UplinkMeter.
     bool is_full = false;  // Subscriptions are suspended, or the demand has reached the measured uplink rate.
   };

@@ -59,6 +59,8 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
       return std::min({worker_deadline, core_deadline, worker.get_endpoint().poll(now)});
     }
 
+    void check_invariants(Instant /*now*/) const override { worker.check_invariants(); }
+
     std::unique_ptr<ReplicaFeedProvider> replicas;
     RelayWorker worker;
     UpdateQueue<std::shared_ptr<const FeedUpdate>> updates;

@@ -69,6 +69,7 @@ void RelayCore::review(Instant now) {
   bool has_health_changed = false;
   review_time_ = router_.review(now, has_health_changed);
   if (has_health_changed && admission_) admission_->review_gateways();
+  if (role_ == Role::kGateway || role_ == Role::kIngest) feeds_.shed_feeds(now, [this] { return peers_.get_load(); });
   RangeScheduler::Candidate publisher;
   const Instant feed_deadline =
       feeds_.review(now, [&](const std::string& feed) -> std::span<const RangeScheduler::Candidate> {

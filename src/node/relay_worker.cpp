@@ -79,7 +79,9 @@ RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvi
       loads_(loads),
       network_(*environment.network),
       endpoint_(environment, [this](Instant now, Connection& connection) { return accept(now, connection); }),
-      scheduler_(feeds, mix_bits(environment.seed + index)) {}
+      scheduler_(feeds, mix_bits(environment.seed + index)) {
+  if (index == 0) scheduler_.set_receives_feeds();
+}
 
 RelayWorker::~RelayWorker() = default;
 
@@ -191,9 +193,8 @@ LinkSender* RelayWorker::find_node_link(const std::string& name) const {
 
 void RelayWorker::publish_load(Instant now) {
   LoadBoard::Entry entry{scheduler_.get_load(), scheduler_.get_uplink_sample(), scheduler_.get_demand()};
-  // A gateway sheds nothing, so its links wait instead.
   const bool has_waiting_links = self_->role != Role::kEdge && entry.uplink.demand > scheduler_.get_uplink_rate();
-  entry.uplink.waiting_count = has_waiting_links ? 1 : suspended_count_;
+  entry.uplink.waiting_count = suspended_count_ + scheduler_.get_shed_feed_count() + (has_waiting_links ? 1 : 0);
   sample_time_ = entry.uplink.time;
   was_overloaded_ = entry.load.is_overloaded();
   const LoadBoard::Totals totals = loads_.publish(now, index_, entry, self_->uplink_rate);
@@ -202,7 +203,8 @@ void RelayWorker::publish_load(Instant now) {
   scheduler_.set_node_full(totals.is_full);
   // Workers divide the uplink by their demand. The small constant lets an idle worker start.
   const DataRate minimum = totals.uplink_rate * 0.01;
-  scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)));
+  scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)),
+                             totals.is_uplink_measured);
 }
 
 Instant RelayWorker::poll(Instant now) {

@@ -49,6 +49,7 @@ class RelayWorker {
   void set_probe_limit(bool is_enabled) { scheduler_.set_probe_limit(is_enabled); }
   // Call it before poll, and before is_overloaded.
   void measure_input_wait(Instant now) { scheduler_.record_input_wait(now, get_input_wait(network_, now)); }
+  void check_invariants() const { scheduler_.check_invariants(); }
   bool is_pacing() const { return scheduler_.is_pacing(); }
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     received_count_ += datagrams.size();

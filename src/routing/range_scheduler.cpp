@@ -116,7 +116,7 @@ bool RangeScheduler::is_opening(const Review& review, const SourceRating& curren
 void RangeScheduler::choose_hedges(const Review& review, const SourceRating* current) {
   const std::vector<FeedSource*> running = std::exchange(hedges_, {});
   size_t count = running.size();
-  if (current == nullptr || review.is_passive) return;
+  if (current == nullptr || review.is_passive || current->get_shortage() != Shortage::kNone) return;
   // Lateness without a known fault is ordinary while the link catches up, or if the delay is short for the chain. A
   // subscriber leaves it to its edge.
   const bool is_unexplained = !current->state.has_backlog && !policy_.has_common_last_mile &&
@@ -135,7 +135,7 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   absl::InlinedVector<const SourceRating*, 8> useful;
   for (const SourceRating& rating : review.ratings) {
     if (&rating == current || !rating.has_supply() || rating.fetch_ms >= Offer::kNoRoom ||
-        may_share_last_mile_fault(review, current, rating))
+        (rating.is_overloaded() && current->is_overloaded()) || may_share_last_mile_fault(review, current, rating))
       continue;
     // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
     // link.
@@ -192,10 +192,27 @@ void RangeScheduler::update_usual_margin(Instant now) {
   usual_margin_ = awaits_first_packet ? get_delay() * 9 / 10 : 0s;
 }
 
+// The packets of a suspension are not fetched: that would be the node's next overload, and their subscribers continue
+// at a later keyframe anyway.
+void RangeScheduler::set_shortage(Instant now, Shortage shortage, bool is_suspended) {
+  shortage_ = shortage;
+  is_suspended_ = is_suspended;
+  if (is_suspended) {
+    suspension_ = shortage;
+    first_slot_ = now + get_delay() / 2;
+  } else if (now >= first_slot_) {
+    suspension_ = Shortage::kNone;
+  }
+}
+
 void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
   // Without a demand of its own, a node only passes its peers' queries on.
   const bool is_live = feed_.demand.first_slot != kNever;
   if (!is_live && (now >= feed_.demand.query_end || !share_.passes_queries)) return stop(now);
+  if (is_suspended_) {
+    cancel_pulls(now);
+    return update_offer({now}, nullptr);
+  }
   if (!is_live) {
     current_ = previous_ = nullptr;
     hedges_.clear();
@@ -210,7 +227,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4,
-                is_overloaded || backoff_.is_paused(now) || follows_route(), rate_candidates(now, candidates)};
+                is_overloaded || suspension_ != Shortage::kNone || backoff_.is_paused(now) || follows_route(),
+                rate_candidates(now, candidates)};
   if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
     is_source_busy_ = current != nullptr && current->state.offer->is_busy;
   const SourceRating* chosen = choose_source(review);
@@ -272,8 +290,9 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
 }
 
 void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
-  Offer offer{Offer::kNoSupply};
+  Offer offer{is_suspended_ ? 0 : Offer::kNoSupply};
   if (chosen != nullptr) {
+    offer.shortage = chosen->get_shortage();
     // A silent link may share the fault of the peer that asks.
     offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
@@ -291,7 +310,11 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
     }
     if (policy_.own_key && chosen->state.offer != nullptr && (current_ != nullptr || chosen->has_supply()))
       offer.path = chosen->state.offer->path;
-    const auto is_healthy = [](const SourceRating& rating) { return rating.link_penalty < kSuspectPenalty; };
+    // An overloaded upstream is as slow for every sibling.
+    const auto is_healthy = [](const SourceRating& rating) {
+      return rating.link_penalty < kSuspectPenalty || (rating.is_overloaded() && !rating.state.is_silent &&
+                                                       !rating.state.is_suspect && rating.state.lossy_probe_count == 0);
+    };
     const bool is_link_tested =
         current_ != nullptr || chosen->state.train != TestResult::kPending || !chosen->has_supply();
     if (policy_.hides_shared_faults && is_link_tested && is_healthy(*chosen)) {
@@ -317,6 +340,12 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
         review.now - link_failure_times_[0] < get_delay())
       offer.penalty = std::max(offer.penalty, kFailedPenalty);
   }
+  if (suspension_ != Shortage::kNone) offer.shortage = suspension_;
+  if (shortage_ != Shortage::kNone) {
+    offer.penalty = std::max(offer.penalty, kFailingPenalty);
+    offer.shortage = shortage_;
+    offer.is_shed_here = true;
+  }
   if (policy_.own_key) offer.path.push_back(*policy_.own_key);
   feed_.set_offer(offer);
 }
@@ -335,12 +364,16 @@ Duration RangeScheduler::get_update_interval() const {
 }
 
 void RangeScheduler::stop(Instant now) {
+  cancel_pulls(now);
+  feed_.set_offer({Offer::kUntested});
+}
+
+void RangeScheduler::cancel_pulls(Instant now) {
   current_ = previous_ = nullptr;
   hedges_.clear();
   needs_candidates_ = is_late_ = false;
   fault_since_ = open_time_ = kNever;
   set_pulls(now, {});
-  feed_.set_offer({Offer::kUntested});
 }
 
 void RangeScheduler::forget_source(const FeedSource* source) {

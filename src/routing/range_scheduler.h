@@ -53,6 +53,8 @@ class RangeScheduler {
   void update(Instant now, std::span<const Candidate> candidates, bool is_overloaded = false);
   Duration get_update_interval() const;
   void set_share(const Share& share) { share_ = share; }
+  // The node has shed the feed unless `shortage` is kNone. While `is_suspended`, it pulls nothing.
+  void set_shortage(Instant now, Shortage shortage, bool is_suspended);
   // An upstream, which need not be a candidate yet, was heard at `time`.
   void record_contact(Instant time);
   // Ends all pulls.
@@ -115,6 +117,7 @@ class RangeScheduler {
   void choose_hedges(const Review& review, const SourceRating* current);
   void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
+  void cancel_pulls(Instant now);
   void update_offer(const Review& review, const SourceRating* chosen);
   bool lacks_source(const Review& review, const SourceRating* chosen) const;
   void log_review(const Review& review, const SourceRating* chosen) const;
@@ -144,6 +147,9 @@ class RangeScheduler {
   Share share_;
   SearchBackoff backoff_;
   SearchBackoff hedge_backoff_;
+  Shortage shortage_ = Shortage::kNone;
+  Shortage suspension_ = Shortage::kNone;  // The reason of the last one, until its gap has passed.
+  bool is_suspended_ = false;
   bool is_late_ = false;
   bool is_source_busy_ = false;
   bool needs_candidates_ = false;

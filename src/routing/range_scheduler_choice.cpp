@@ -73,6 +73,8 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
       other.state.heard_time < current->state.heard_time + get_timeout() / 2)
     return false;
   if (current == nullptr) return other.has_supply() || other.candidate->has_route;
+  // A move between two upstreams that both lack capacity only adds the cost of opening the feed.
+  if (current->is_overloaded() && other.is_overloaded() && current->has_supply()) return false;
   if (!other.has_supply())
     return current->state.condition == LinkCondition::kDraining && !current->has_supply() &&
            other.candidate->has_route && other.get_fault_penalty() < kFailingPenalty;

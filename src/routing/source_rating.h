@@ -43,6 +43,11 @@ struct SourceRating {
   // Of the links that have been tested.
   uint32_t get_fault_penalty() const { return penalty % Offer::kUntested; }
   bool has_supply() const { return penalty < Offer::kNoSupply; }
+  // The upstream lacks capacity, or one of its chain has shed the feed.
+  bool is_overloaded() const {
+    return !state.is_down && (state.condition == LinkCondition::kOverloaded || get_shortage() != Shortage::kNone);
+  }
+  Shortage get_shortage() const { return state.offer != nullptr ? state.offer->shortage : Shortage::kNone; }
   bool is_unanswered() const {
     return !state.is_down && (state.offer == nullptr || state.train == TestResult::kPending);
   }

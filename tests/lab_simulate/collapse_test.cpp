@@ -95,6 +95,7 @@ TEST(CollapseTest, SubscribersDoNotSearchWhileTheGatewaysOfALargeRegionLackCpuTi
   Scenario scenario = load_scenario("tests/lab_simulate/regressions/gateway-pause-in-large-region.toml").value();
   scenario.events = parse_events(R"({at_s = 8, action = "throttle_cpu", target = "gateway:*:*", duration_s = 8, )"
                                  R"(percent = 25, gaps_allowed = true})");
+  scenario.expect.max_suspended_percent = 100;
   TierMeter edges(scenario, Role::kEdge);
   const WorkRates healthy = edges.measure_rates(5s, 8s);
   expect_rates_below(edges.measure_rates(11s, 16s), healthy, 2.5, 0.2);
@@ -123,14 +124,13 @@ TEST(CollapseTest, SubscribersOfStarvedEdgesSendFewMessages) {
   expect_rates_below(edges.measure_rates(33s, 38s), healthy, 1.5, 1);
 }
 
-TEST(CollapseTest, SuspendedSubscriptionsLeaveTheEdgesTimeToServeTheOthers) {
+TEST(CollapseTest, LargerBatchesOfSlowFeedsMakeUpForHalfOfTheCpuTime) {
   TierMeter edges(load_small_scenario("many-slow-feeds"), Role::kEdge);
   const WorkRates healthy = edges.measure_rates(4s, 6s);
   expect_rates_below(edges.measure_rates(9s, 15s), healthy, 1.25, 5);
   const Report report = edges.finish();
   expect_pass(report);
-  EXPECT_GT(report["packets"]["suspended"], 0);
-  EXPECT_LT(report["packets"]["suspended"].get<double>(), 0.4 * report["packets"]["owed"].get<double>());
+  EXPECT_EQ(report["packets"]["suspended"], 0);
 }
 
 // The shortage ends at 11 s.

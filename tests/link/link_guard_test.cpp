@@ -104,8 +104,9 @@ TEST_F(LinkGuardTest, SubscriberGetsNoPacketOrKeyOfAFeedThatIsNotPermitted) {
 TEST_F(LinkGuardTest, OversizedFeedNameIsNotEchoed) {
   publish_packets(0);
   upstream_connection.messages.clear();
-  const LinkProgress progress{.send_time = now, .entries = {{.feed = std::string(kMaxMessageBytes - 34, 'x')}}};
-  ASSERT_LE(encode_message(progress).size(), kMaxMessageBytes);
+  LinkProgress progress{.send_time = now, .entries = {{.feed = std::string(kMaxMessageBytes, 'x')}}};
+  progress.entries.front().feed.resize(2 * kMaxMessageBytes - encode_message(progress).size());
+  ASSERT_EQ(encode_message(progress).size(), kMaxMessageBytes);
   EXPECT_FALSE(receive_progress(progress));
   EXPECT_TRUE(upstream_connection.messages.empty());
 }

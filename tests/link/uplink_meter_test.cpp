@@ -1,80 +1,11 @@
-#include <gtest/gtest.h>
-
-#include "link/overload_detector.h"
 #include "link/uplink_meter.h"
+
+#include <gtest/gtest.h>
 
 namespace feedrelay {
 namespace {
 
-using Backlog = OverloadDetector::Backlog;
 constexpr DataRate kDemand = DataRate::from_mbps(1000);
-
-class OverloadDetectorTest : public testing::Test {
- protected:
-  // Polls every millisecond, and sends `fraction` of the demand.
-  void run_for(Duration duration, Backlog backlog, double fraction) {
-    for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
-      sent_bytes_ += static_cast<uint64_t>(kDemand.get_bytes(1ms) * fraction);
-      detector_.record_poll(now_, {backlog, sent_bytes_, kDemand, 86ms, false, exceeds_max_lag_, input_wait_});
-      input_wait_ += input_wait_step_;
-    }
-  }
-
-  OverloadDetector detector_;
-  Instant now_{1h};
-  uint64_t sent_bytes_ = 0;
-  bool exceeds_max_lag_ = true;
-  Duration input_wait_{};
-  Duration input_wait_step_{};  // Per poll.
-};
-
-TEST_F(OverloadDetectorTest, MeasuresTheServedFractionAfterATickAnd300Milliseconds) {
-  run_for(380ms, Backlog::kOutput, 0.63);
-  EXPECT_TRUE(detector_.is_late());
-  EXPECT_EQ(detector_.get_served_fraction(), 1);
-  run_for(10ms, Backlog::kOutput, 0.63);
-  EXPECT_NEAR(detector_.get_served_fraction(), 0.6, 0.01);
-  EXPECT_FALSE(detector_.is_uplink_limited());
-  run_for(2ms, Backlog::kNone, 1);
-  EXPECT_EQ(detector_.get_served_fraction(), 1);
-}
-
-TEST_F(OverloadDetectorTest, ShortageIsNoOverloadUntilALinkExceedsTheMaximumLag) {
-  exceeds_max_lag_ = false;
-  run_for(2s, Backlog::kOutput, 0.945);
-  EXPECT_TRUE(detector_.is_late());
-  EXPECT_EQ(detector_.get_served_fraction(), 1);
-  exceeds_max_lag_ = true;
-  run_for(1ms, Backlog::kOutput, 0.945);
-  EXPECT_NEAR(detector_.get_served_fraction(), 0.9, 0.01);
-}
-
-TEST_F(OverloadDetectorTest, NeitherAStallNorItsCatchUpIsAnOverload) {
-  run_for(10ms, Backlog::kOutput, 1);
-  now_ += 2s;
-  for (int step = 0; step < 20; ++step) {
-    run_for(100ms, Backlog::kOutput, 1.1);
-    EXPECT_EQ(detector_.get_served_fraction(), 1);
-  }
-}
-
-TEST_F(OverloadDetectorTest, InputThatStaysUnreadIsAnOverloadEvenIfAllIsSent) {
-  run_for(400ms, Backlog::kInput, 1.1);
-  EXPECT_LT(detector_.get_served_fraction(), 1);
-}
-
-TEST_F(OverloadDetectorTest, InputFromAStallIsAnOverloadOnlyIfItLastsAndDoesNotShrink) {
-  run_for(10ms, Backlog::kNone, 1);
-  now_ += 1s;
-  input_wait_ = 1s;
-  run_for(1900ms, Backlog::kInput, 0.5);
-  EXPECT_EQ(detector_.get_served_fraction(), 1);
-  run_for(200ms, Backlog::kInput, 0.5);
-  EXPECT_LT(detector_.get_served_fraction(), 1);
-  input_wait_step_ = -500us;
-  run_for(200ms, Backlog::kInput, 0.5);
-  EXPECT_EQ(detector_.get_served_fraction(), 1);
-}
 
 // 40 subscribers whose repairs raise the send rate to `kDemand / (1 - loss)`, as far as the meter allows.
 class UplinkMeterTest : public testing::Test {
