@@ -104,6 +104,8 @@ SuspensionVerdict NetworkSuspensionCheck::check_tier(Tier tier, const Subscripti
   const TierHistory& history = get_history(tier);
   const std::span shortages = get_recent(history.shortages, slot, 2 * delay);
   if (std::ranges::none_of(shortages, &ShortageSample::lacks_room)) return {kHasRoom};
+  if (std::ranges::max(shortages, {}, &ShortageSample::lag).lag < get_absorbed_lag(subscription))
+    return {"the delay could absorb the shortage"};
   // The order may be wrong for less than a delay, while nodes suspend and resume at different times.
   const std::span orders = get_recent(history.orders, slot, delay);
   if (tier.role == Role::kEdge) {

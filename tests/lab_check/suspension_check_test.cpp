@@ -80,6 +80,15 @@ TEST(SuspensionCheckTest, FailsIfAnOlderSubscriptionIsSuspendedWhileANewerOneIsS
   }
 }
 
+TEST(SuspensionCheckTest, CountsPacketsAsMissedWhileTheDelayCanAbsorbTheShortage) {
+  for (const char* target : {"edge:1:*", "gateway:1:*", "ingest:0:*"}) {
+    const Report report =
+        check_suspension(make_fault(fmt::format(R"(action = "throttle_cpu", target = "{}", percent = 85)", target)));
+    expect_failure(report, "could absorb");
+    EXPECT_EQ(report["packets"]["suspended"], 0) << target;
+  }
+}
+
 struct ScriptedSubscription {
   size_t feed = 0;
   Duration request_time{};
