@@ -250,6 +250,13 @@ bool LinkSender::send_batch(Instant now, size_t max_packets) {
     scheduler_.extend_pacing(send_deadline_);
     return false;
   }
+  const Route* route = connection_.find_route(*path_index);
+  const Network* network = connection_.get_environment().network;
+  if (route != nullptr && network != nullptr && network->is_send_blocked(*route)) {
+    scheduler_.count_blocked_link();
+    send_deadline_ = now + kLongDelayBatchingInterval;
+    return false;
+  }
   send_deadline_ = kNever;
 
   const size_t batch_limit = std::min(max_packets, get_batch_limit(now, *stream, *path_index, slot - now));

@@ -56,6 +56,7 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   add(sum.sent_bytes,
       std::max(sample.fresh_bytes - previous.fresh_bytes, (sample.sent_bytes - previous.sent_bytes) / kRepairFactor));
   add(sum.received_bytes, sample.received_bytes - previous.received_bytes);
+  add(sum.slack_loss, previous.slack && sample.slack ? to_seconds(*previous.slack - *sample.slack) : 0);
   add(sum.input_wait_growth, to_seconds(sample.input_wait - previous.input_wait));
   if (sample.slack) lag_ = *sum.max_slack - *sample.slack;
   if (sum.duration < kMeasurementTime) return;
@@ -74,6 +75,11 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   const bool has_lost_slack = lag_ > sample.max_lag || is_at_floor_;
   served_fraction_ =
       has_lost_slack && !is_catching_up && required_bytes > 0 ? done_bytes / required_bytes : WorkerLoad::kNotMeasured;
+  // Input that is late below the floor refutes that estimate: messages take the time, and shedding has freed too
+  // little.
+  if (served_fraction_ != WorkerLoad::kNotMeasured && sample.slack && *sample.slack < 0s &&
+      sample.input_wait > kMaxInputWait)
+    served_fraction_ = std::min(served_fraction_, 1 - std::min(sum.slack_loss / sum.seconds, 1.0));
 }
 
 }  // namespace feedrelay

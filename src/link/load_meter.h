@@ -60,6 +60,7 @@ class LoadMeter {
     double uplink_seconds = 0;
     double sent_bytes = 0;
     double received_bytes = 0;
+    double slack_loss = 0;         // In seconds.
     double input_wait_growth = 0;  // In seconds.
   };
 

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxBatchesPerPoll = 32;
 // The first links get their next turn before the last ones, however few there are.
 constexpr size_t kMaxBatchesPerLatePoll = 8;
+constexpr size_t kMaxBlockedLinksPerPoll = 8;
 constexpr uint64_t kMaxPacketsPerPoll = 2048;
 // A send costs as much CPU time as this many packets in it.
 constexpr size_t kSendCostPackets = 20;
@@ -179,7 +180,8 @@ Instant Scheduler::poll(Instant now, Input input) {
   is_running_ = deadline_ == now;
   const bool has_output = !rank_queue_.empty() || !deadline_queue_.empty() || is_advance_pending_;
   meter_.record_poll(now,
-                     has_output && uplink_bucket_.get_balance() < 0 ? LoadMeter::Backlog::kUplink
+                     has_output && (uplink_bucket_.get_balance() < 0 || blocked_count_ > 0)
+                         ? LoadMeter::Backlog::kUplink
                      : has_output || input.is_partial || is_overdue ? LoadMeter::Backlog::kCpu
                                                                     : LoadMeter::Backlog::kNone,
                      tick_period_);
@@ -187,6 +189,7 @@ Instant Scheduler::poll(Instant now, Input input) {
 }
 
 Instant Scheduler::run_poll(Instant now, size_t max_packets) {
+  blocked_count_ = 0;
   if (now >= pacing_end_) pacing_end_ = kLongAgo;
   if (now >= review_time_) review_outputs(now);
   run_timers(now);
@@ -260,6 +263,8 @@ Instant Scheduler::serve_links(Instant now, size_t max_packets) {
     if (batch_count == (is_late() ? kMaxBatchesPerLatePoll : kMaxBatchesPerPoll) ||
         counters_.fresh_packets + counters_.repair_packets >= packet_limit)
       return now;
+    // The host's queue is full for all, and it polls again when that ends.
+    if (blocked_count_ >= kMaxBlockedLinksPerPoll) return kNever;
     batch_count += give_turn(now, *pop_link(), kMaxBurstPackets) ? 1 : 0;
   }
   return kNever;

@@ -146,6 +146,8 @@ class Scheduler {
     sent_packets_ += packet_count;
     sent_bytes_ += bytes;
   }
+  // The kernel has no room for the link's batch.
+  void count_blocked_link() { ++blocked_count_; }
   void count_fresh_bytes(double bytes) { fresh_bytes_ += bytes; }
   // The trains to all other relays together take at most the rate of one feed, after a burst of one second of that.
   bool has_train_budget(Instant now, DataRate feed_rate) {
@@ -210,6 +212,7 @@ class Scheduler {
   uint64_t sent_packets_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t spare_bytes_ = 0;  // See UplinkSample.
+  size_t blocked_count_ = 0;  // In the last poll.
   double fresh_bytes_ = 0;
   double received_bytes_ = 0;
   double feed_cost_ = 0;

@@ -258,6 +258,9 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
 
 bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
+  // A relay beyond this upstream has shed the feed, and its other upstreams have no room either.
+  if (chosen != nullptr && chosen->get_shortage() != Shortage::kNone && chosen->link_penalty < kFailedPenalty)
+    return false;
   // Two upstreams that answer well but have no supply suggest a fault beyond all of them, so a search is the last
   // resort.
   const auto is_unsupplied = [](const SourceRating& rating) {
