@@ -143,7 +143,7 @@ void LoadShedder::adjust_limit(Instant now, const WorkerLoad& load) {
     return;
   if (load.is_overloaded()) {
     limit_ = find_limit(load);
-    spdlog::log(served_counts_.empty() ? spdlog::level::debug : spdlog::level::warn,
+    spdlog::log(served_counts_.empty() || shed_count_ > 0 ? spdlog::level::debug : spdlog::level::warn,
                 "the node is overloaded ({}), and reduces its load from {:.0f} to {:.0f} Mbit/s",
                 get_reason_name(bottleneck_), served_load_.to_mbps(), limit_.to_mbps());
     // A worker that is always busy has measured the cost of what it served, and not of what it was asked for.

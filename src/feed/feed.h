@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -94,6 +95,8 @@ class Feed {
   // For a subscriber. See Epoch::truncate_late.
   bool keeps_late_cut_packets = false;
   Demand demand;
+  // Set while the node is too far behind with its output to need packets whose slots are further away.
+  std::optional<Duration> max_margin;
   // Has every epoch whose last slot has passed, except the newest, and every epoch that was evicted.
   EpochHistory history;
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.

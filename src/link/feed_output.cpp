@@ -54,8 +54,10 @@ DataRate FeedOutput::measure_rate() const {
   if (epoch == nullptr || epoch->get_ring().is_empty()) return {};
   const PacketRing& ring = epoch->get_ring();
   const SequenceRange span = ring.get_span();
-  const Duration duration = std::max(epoch->get_last_slot(), epoch->get_slot(*ring.find(span.end - 1))) -
-                            epoch->get_slot(*ring.find(span.begin));
+  Instant end_slot = epoch->get_slot(*ring.find(span.end - 1));
+  // The time after the last packet is a silence only if the publisher has no later one.
+  if (epoch->get_info().published_end <= span.end) end_slot = std::max(end_slot, epoch->get_last_slot());
+  const Duration duration = end_slot - epoch->get_slot(*ring.find(span.begin));
   if (duration < kMinRateDuration) return epoch->get_wire_rate();
   const DataRate rate{static_cast<double>(span.get_size()) * epoch->get_mean_wire_size() / to_seconds(duration)};
   return std::min(rate, epoch->get_wire_rate());

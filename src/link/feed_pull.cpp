@@ -245,6 +245,7 @@ FeedRequest FeedPull::build_request(Instant now, const FeedProgress& progress) c
   request.margin = first_slot - now;
   request.reserve = feed.demand.reserve;
   request.audience = feed.demand.audience;
+  request.max_margin_ms = static_cast<uint32_t>(feed.max_margin.value_or(0s) / 1ms);
   if (pull_.end != kNever) request.span = pull_.end - first_slot;
   if (progress.history) request.history_revisions = progress.history->revisions;
   for (const Epoch* epoch : select_epochs(feed, progress, first_slot)) {

@@ -287,7 +287,8 @@ bool LinkSender::send_batch(Instant now, size_t max_packets) {
     service_time_ = std::max(service_time_, now) + allowed_rate.get_duration(bytes);
   }
   if (batch.size > batch.repair_count) {
-    fresh_slot_ = batch.epoch->get_slot(*batch.packets[batch.size - 1]);
+    fresh_slot_ = stream->is_held() ? now + batch.epoch->get_arrival_margin()
+                                    : batch.epoch->get_slot(*batch.packets[batch.size - 1]);
     scheduler_.count_fresh_bytes(bytes * static_cast<double>(batch.size - batch.repair_count) /
                                  static_cast<double>(batch.size));
   }

@@ -332,16 +332,21 @@ void Scheduler::review_outputs(Instant now) {
 // Serving by deadline gives the links that wait for this worker the same slack. The median is not that of a link which
 // has less for a reason of its own.
 void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample) {
-  std::vector<Duration> slacks;
+  std::vector<std::pair<Duration, Duration>> slacks;  // Above the floor, and the floor.
   for (const LinkSender* link : links) {
     const bool has_media = link->is_queued_ || now - link->last_batch_time_ < get_max_lag();
     if (is_served(*link) && has_media && link->fresh_slot_ != kNever)
-      slacks.push_back(link->fresh_slot_ - link->slack_floor_ - now);
+      slacks.emplace_back(link->fresh_slot_ - link->slack_floor_ - now, link->slack_floor_);
   }
+  max_input_margin_.reset();
   if (!slacks.empty()) {
     const auto median = slacks.begin() + std::ssize(slacks) / 2;
     std::ranges::nth_element(slacks, median);
-    sample.slack = *median;
+    sample.slack = median->first;
+    // Input that ran further ahead would take its time from the output, whose slack would then bear all of the
+    // shortage.
+    if (is_late() && !meter_.is_uplink_limited() && meter_.get_lag() > tick_period_)
+      max_input_margin_ = std::max<Duration>(median->first, 0s) + median->second + get_max_lag();
   }
   sample.sent_bytes = static_cast<double>(sent_bytes_);
   sample.fresh_bytes = fresh_bytes_;
@@ -355,7 +360,7 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
   const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
     const LinkSender& link = *entry.second;
-    return link.is_guaranteed_ && link.fresh_slot_ - link.slack_floor_ < now - tick_period_ &&
+    return link.is_guaranteed_ && link.fresh_slot_ - link.slack_floor_ * 2 / 3 < now &&
            now - link.enqueue_time_ > 2 * tick_period_;
   });
   starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;

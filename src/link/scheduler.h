@@ -81,6 +81,8 @@ class Scheduler {
   bool is_overloaded() const { return get_load().is_overloaded(); }
   // True already while the overload is being measured, and for as long as the node is full.
   bool lacks_capacity() const { return is_node_full_ || is_overloaded() || (is_late() && !is_pacing()); }
+  // True while the links lag by more than a tick for lack of capacity, and until their peers have regained that.
+  bool has_lag(Instant now) const { return now - lag_time_ < kLagMemory; }
   // True while the input is late, and for a moment afterwards: the peers' reaction to the lateness is still to come.
   bool has_late_input(Instant now) const { return now - late_input_time_ < kLateInputMemory; }
   // True while it is late with its input, overloaded or nearly so, and for some seconds afterwards. It then spends no
@@ -104,6 +106,8 @@ class Scheduler {
             .starved_rank = starved_rank_,
             .is_at_floor = meter_.is_at_floor() || is_cut_};
   }
+  // While the output lags for lack of CPU time: the time to the slot of the newest packet that is worth receiving.
+  std::optional<Duration> get_max_input_margin() const { return max_input_margin_; }
   // A few times a second.
   const UplinkSample& get_uplink_sample() const { return uplink_sample_; }
   void check_invariants() const;
@@ -159,8 +163,6 @@ class Scheduler {
   void extend_pacing(Instant deadline) { pacing_end_ = std::max(pacing_end_, deadline); }
   uint64_t draw_seed() { return random_.draw_bits(); }
   bool is_late() const { return meter_.is_late(); }
-  // True while the links lag by more than a tick for lack of capacity, and until their peers have regained that.
-  bool has_lag(Instant now) const { return now - lag_time_ < kLagMemory; }
   bool is_input_late() const { return input_wait_ > kMaxInputWait; }
   Duration get_input_wait() const { return input_wait_; }
   Duration get_tick_period() const { return tick_period_; }
@@ -218,6 +220,7 @@ class Scheduler {
   double feed_cost_ = 0;
   LoadMeter meter_;
   Instant lag_time_ = kLongAgo;
+  std::optional<Duration> max_input_margin_;
   bool is_cut_ = false;  // The slack has reached its floor since links were shed.
   UplinkSample uplink_sample_;
   Duration tick_period_ = get_edge_tick_period(kLongDelay);

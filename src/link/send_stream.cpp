@@ -86,6 +86,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, const Re
     return is_new_pull;
   }
   announcer_.apply_request(get_feed(), request);
+  max_margin_ = std::chrono::milliseconds(request.max_margin_ms);
   Instant first_slot = get_first_slot(request, now - one_way_delay);
   // A subscriber that knows no epoch has released nothing. With a short delay it has no backlog.
   if (request.epochs.empty() && !request.span && output_.has_regular_ticks()) {
@@ -172,8 +173,9 @@ void SendStream::collect_pending(EpochState& state, const Epoch& epoch) const {
 }
 
 Sequence SendStream::find_fresh_end(const Epoch& epoch) const {
-  if (end_slot_ == kNever) return epoch.sendable_end;
-  const Packet* last = epoch.get_ring().find_last_before(epoch.get_timestamp(end_slot_));
+  const Instant end_slot = std::min(end_slot_, held_slot_);
+  if (end_slot == kNever) return epoch.sendable_end;
+  const Packet* last = epoch.get_ring().find_last_before(epoch.get_timestamp(end_slot));
   return last != nullptr ? std::min(epoch.sendable_end, last->get_header().sequence + 1) : 0;
 }
 
@@ -241,6 +243,7 @@ const Packet* SendStream::find_fresh(EpochState& state, const Epoch& epoch, Inst
 
 std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
   const Duration delay = get_feed().get_parameters().delay;
+  held_slot_ = is_held() ? arrival_time + max_margin_ : kNever;
   std::optional<Instant> result;
   for (size_t index = 0; index < states_.size(); ++index) {
     EpochState& state = states_[index];
@@ -272,7 +275,8 @@ double SendStream::count_waiting_bytes() const {
 }
 
 bool SendStream::has_backlog() const {
-  return count_waiting_bytes() > get_next_epoch().get_wire_rate().get_bytes(get_feed().get_parameters().delay / 8);
+  return !is_held() &&
+         count_waiting_bytes() > get_next_epoch().get_wire_rate().get_bytes(get_feed().get_parameters().delay / 8);
 }
 
 void SendStream::take_batch(Instant now, size_t max_packets, Batch& batch) {
@@ -332,7 +336,7 @@ void SendStream::defer_backlog(Instant now) {
   const Duration delay = get_feed().get_parameters().delay;
   // A peer whose margin has only just run out may miss nothing, because it joins with a later keyframe or requests the
   // oldest packets for one subscriber of many.
-  if (end_slot_ != kNever || request_time_ < margin_end_ + delay / 8) return;
+  if (end_slot_ != kNever || is_held() || request_time_ < margin_end_ + delay / 8) return;
   // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
   const Duration required_margin =
       std::min(std::min(demand_.reserve, delay / 10) + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);
@@ -408,7 +412,7 @@ FeedProgress SendStream::describe_progress(Instant now, Instant horizon, Instant
         entry.info.keys.push_back(key);
     }
     if (!state.is_open) continue;
-    const Sequence end = end_slot_ == kNever ? epoch.get_ring().get_span().end : find_fresh_end(epoch);
+    const Sequence end = end_slot_ == kNever && !is_held() ? epoch.get_ring().get_span().end : find_fresh_end(epoch);
     // A publisher's sequence numbers may jump, so the range can be far longer than what is held.
     const auto waiting_count = static_cast<double>(std::min<uint64_t>(
         state.repairs.count_members() + state.deferred.count_members() + end - std::min(state.cursor, end),

@@ -48,6 +48,8 @@ class SendStream {
   void limit_reserve(Duration limit) { demand_.reserve = std::min(demand_.reserve, limit); }
   // In place of the one that the peer's request names.
   void set_audience(const Audience& audience) { demand_.audience = is_live() ? audience : Audience{}; }
+  // True while the peer asks for its fresh packets later than they could be sent.
+  bool is_held() const { return max_margin_ > 0s; }
   Instant get_request_time() const { return request_time_; }
 
   // Returns true if `request` starts a new pull.
@@ -135,6 +137,8 @@ class SendStream {
   uint32_t pull_number_ = 0;
   Demand demand_;
   Instant end_slot_ = kNever;
+  Duration max_margin_{};       // As in FeedRequest.
+  Instant held_slot_ = kNever;  // The packets from it on wait for max_margin_.
   Instant request_time_;
   Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
   Instant last_horizon_ = kLongAgo;

@@ -68,8 +68,9 @@ constexpr Duration get_edge_tick_period(Duration delay) { return get_failure_tim
 // The time before its slot at which a packet has to leave, at the latest, for three repair rounds on the remaining
 // hops. `reserve` is their one-way delay. A node that lacks capacity spends the time above this floor before it sheds
 // load.
+// A round of a late worker takes longer than a tick, hence the minimum.
 constexpr Duration get_slack_floor(Duration delay, Duration reserve) {
-  return std::clamp<Duration>(reserve + 3 * (2 * reserve + get_edge_tick_period(delay)), delay / 5, delay / 2);
+  return std::clamp<Duration>(reserve + 3 * (2 * reserve + get_edge_tick_period(delay)), delay / 4, delay / 2);
 }
 
 // What a receiver asks for in place of its idle interval once a probe is overdue.

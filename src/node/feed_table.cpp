@@ -106,6 +106,18 @@ void FeedTable::forget_link(const FeedSource* link) {
   needs_review_ = true;
 }
 
+void FeedTable::set_max_margin(std::optional<Duration> margin) {
+  if (!is_edge_ || std::exchange(max_margin_, margin) == margin) return;
+  for (auto& [name, entry] : entries_) {
+    // A limit beyond the margin with which the packets arrive anyway is not worth a report.
+    const bool has_effect = margin && *margin < entry.feed.get_arrival_margin();
+    if (!has_effect && !entry.feed.max_margin) continue;
+    entry.feed.max_margin = has_effect ? margin : std::nullopt;
+    entry.scheduler.renew_pulls();
+    needs_review_ = true;
+  }
+}
+
 void FeedTable::shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load) {
   if (now - shed_time_ < kLoadSampleInterval) return;
   shed_time_ = now;

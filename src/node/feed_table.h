@@ -51,6 +51,8 @@ class FeedTable {
   bool is_saturated() const { return is_saturated_; }
   // Whether it has been so, or nearly so, within the last seconds.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // As Feed::max_margin. A gateway's input is most of its work, and falls behind by itself.
+  void set_max_margin(std::optional<Duration> margin);
   // See ChurnLimiter.
   void set_damped(bool is_damped) { is_damped_ = is_damped; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
@@ -100,6 +102,7 @@ class FeedTable {
   std::map<std::string, Entry> entries_;
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
+  std::optional<Duration> max_margin_;
   FeedShedder shedder_;
   Instant shed_time_ = kLongAgo;
   int searching_count_ = 0;  // The feeds that had several pulls at the last review.

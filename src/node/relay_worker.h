@@ -43,7 +43,10 @@ class RelayWorker {
     loads_.set_utilization(index_, busy_fraction);
   }
   // True if late packets may be this worker's own fault.
-  bool is_overloaded(Instant now) const { return scheduler_.is_overloaded() || scheduler_.has_late_input(now); }
+  bool is_overloaded(Instant now) const {
+    return scheduler_.is_overloaded() || scheduler_.has_lag(now) || scheduler_.has_late_input(now);
+  }
+  std::optional<Duration> get_max_input_margin() const { return scheduler_.get_max_input_margin(); }
   bool is_short_of_cpu(Instant now) const { return scheduler_.is_short_of_cpu(now); }
   void set_gateway_shortage(bool has_shortage) { scheduler_.set_gateway_shortage(has_shortage); }
   void set_probe_limit(bool is_enabled) { scheduler_.set_probe_limit(is_enabled); }

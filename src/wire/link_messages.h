@@ -302,10 +302,12 @@ struct FeedRequest {
   // Acknowledges a HistoryPart.
   std::optional<SequenceRange> history_revisions;
   Audience audience;  // A subscriber sends none.
+  // The sender keeps each fresh packet until its slot is this near. 0 is no limit.
+  uint32_t max_margin_ms = 0;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(feed, margin, reserve, epochs, pull_number, span, audience);
+    visit(feed, margin, reserve, epochs, pull_number, span, audience, max_margin_ms);
     visit_packed(visit, mode, history_revisions);
   }
 };
