@@ -1,6 +1,7 @@
 """What subscribers and replays get when a feed's publisher changes in an outage or a partition."""
 
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -8,6 +9,7 @@ import time
 
 import pytest
 from local_network import FEEDRELAY, read_events, wait_until
+from media_tools import encode_clip
 
 INGESTS = ["ingest-1", "ingest-2"]
 PACKET_INTERVAL_S = 0.004
@@ -17,8 +19,9 @@ PORTS = {"first": 7990, "second": 7991}
 class Venue:
     """The publishers "first" and "second", each with a UDP input and a spool of its own."""
 
-    def __init__(self, network):
+    def __init__(self, network, sender):
         self.network = network
+        self.sender = sender
         self.profile = network.grant_profile("venue", "--venue", "stadium")
         self.holder = network.grant_profile("holder", "--region", "west", "--feeds", "*")
         self.sent = {name: [] for name in PORTS}
@@ -42,13 +45,12 @@ class Venue:
 
     def send_input(self, duration_s, *names, is_same_stream=False):
         start_time = time.monotonic()
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-            for index in range(round(duration_s / PACKET_INTERVAL_S)):
-                time.sleep(max(0, start_time + index * PACKET_INTERVAL_S - time.monotonic()))
-                shared_payload = random.randbytes(200)
-                for name in names:
-                    self.sent[name].append(shared_payload if is_same_stream else random.randbytes(200))
-                    sender.sendto(self.sent[name][-1], (self.network.host, PORTS[name]))
+        for index in range(round(duration_s / PACKET_INTERVAL_S)):
+            time.sleep(max(0, start_time + index * PACKET_INTERVAL_S - time.monotonic()))
+            shared_payload = random.randbytes(200)
+            for name in names:
+                self.sent[name].append(shared_payload if is_same_stream else random.randbytes(200))
+                self.sender.sendto(self.sent[name][-1], (self.network.host, PORTS[name]))
 
     def run_replay(self):
         """Returns the exit status and the bytes."""
@@ -56,10 +58,20 @@ class Venue:
         arguments = [*self.list_arguments("replay", self.holder), "--output", path]
         return subprocess.run([FEEDRELAY, "replay", *arguments], timeout=60).returncode, path.read_bytes()
 
+    def restrict_profile(self, ingest):
+        """Returns a profile that names no other ingest."""
+        [other] = set(INGESTS) - {ingest}
+        tables = re.split(r"(?m)^(?=\[)", self.profile.read_text())
+        path = self.network.directory / f"{ingest}.toml"
+        path.write_text("".join(table for table in tables if f'"{other}"' not in table))
+        path.chmod(0o600)
+        return path
+
 
 @pytest.fixture
 def venue(network):
-    return Venue(network)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        yield Venue(network, sender)
 
 
 def test_a_backup_encoder_fills_an_ingest_outage_in_which_the_active_publisher_dies(network, venue):
@@ -70,7 +82,7 @@ def test_a_backup_encoder_fills_an_ingest_outage_in_which_the_active_publisher_d
     for ingest in INGESTS:
         network.stop_process(ingest, signal.SIGKILL)
     venue.send_input(0.5, "first", "second")
-    wait_until(lambda: venue.read_events("first", "saved")[-1]["last_sequence"] == 499, "all is saved")
+    wait_until(lambda: 499 in [event["last_sequence"] for event in venue.read_events("first", "saved")], "all is saved")
     network.stop_process("first", signal.SIGKILL)
     venue.send_input(5, "second")
     network.start_nodes(*INGESTS)
@@ -103,6 +115,49 @@ def test_a_replay_fills_the_dropout_of_a_standby_that_took_over_from_a_frozen_pu
     venue.send_input(1, "first", "second", is_same_stream=True)
     assert [network.stop_process(name) for name in ("first", "second")] == [0, 0]
     assert venue.run_replay() == (0, b"".join(venue.sent["first"]))
+
+
+def test_a_replay_reports_two_publishers_that_aired_in_a_partition(network, venue):
+    network.start_nodes(*(name for name in network.get_nodes() if not name.startswith("gateway")))
+    venue.start_publisher("first", profile=venue.restrict_profile("ingest-1"))
+    venue.start_publisher("second", profile=venue.restrict_profile("ingest-2"))
+    venue.send_input(0.2, "first")
+    venue.send_input(1, "first", "second")
+    venue.send_input(0.2, "first")
+    assert [network.stop_process(name) for name in PORTS] == [0, 0]
+    _, replayed = venue.run_replay()
+    assert replayed == b"".join(venue.sent["first"])
+    assert venue.read_events("replay", "fork")
+    [alternate] = venue.read_events("replay", "alternate")
+    assert alternate["epoch"] == venue.read_events("second", "saved")[-1]["epoch"]
+
+
+def test_a_replay_has_or_names_the_start_of_a_pipe_that_was_read_before_any_ingest_replied(network, venue):
+    clip = encode_clip(network.directory / "clip.ts", duration_s=3).read_bytes()
+    network.start_nodes()
+    venue.start_publisher("first")
+    venue.send_input(0.5, "first")
+    for ingest in INGESTS:
+        network.processes[ingest].send_signal(signal.SIGSTOP)
+    with subprocess.Popen(["cat", network.directory / "clip.ts"], stdout=subprocess.PIPE) as writer:
+        arguments = [*venue.list_arguments("second", venue.profile), "--spool-dir", network.directory / "second.spool"]
+        successor = subprocess.Popen([FEEDRELAY, "publish", *arguments, "--input", "-"], stdin=writer.stdout)
+        network.processes["second"] = successor
+        venue.send_input(0.6, "first")
+        network.processes["first"].terminate()
+        for ingest in INGESTS:
+            network.processes[ingest].send_signal(signal.SIGCONT)
+        assert [network.processes[name].wait(30) for name in PORTS] == [0, 0]
+
+    status, replayed = venue.run_replay()
+    assert replayed.endswith(clip[-len(clip) // 2 :])
+    if not replayed.endswith(clip):
+        assert status == 4
+        alternate = venue.read_events("replay", "alternate")[0]
+        path = network.directory / "alternate.ts"
+        selection = ["--epoch", str(alternate["epoch"]), "--output", path]
+        subprocess.run([FEEDRELAY, "replay", "--profile", venue.holder, "--feed", "feed-0", *selection], timeout=60)
+        assert path.read_bytes()[:13160] == clip[:13160]
 
 
 def test_epoch_changed_tells_whether_the_previous_publisher_named_its_last_packet(network, venue):
