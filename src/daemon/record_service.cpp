@@ -13,6 +13,8 @@
 namespace feedrelay {
 namespace {
 
+// A worker that is busier has a backlog of its own.
+constexpr double kMaxBusyFraction = 0.95;
 constexpr Duration kWriteInterval = 1s;
 // The source of the records that were read from the disk. No ledger has this ID.
 constexpr uint64_t kDiskSource = 1;
@@ -56,7 +58,8 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
     const bool has_stalled_feeds =
         std::ranges::any_of(sample.feed_flows, [](const auto& entry) { return !entry.second.is_flowing; });
     const std::lock_guard lock(mutex_);
-    keeper_.review_supply(now, sample.status, sample.time);
+    keeper_.review_supply(now,
+                          {sample.status, sample.time, std::ranges::max(sample.busy_fractions) > kMaxBusyFraction});
     keeper_.review(read_clocks(), sample.status.publishers, has_stalled_feeds, sample.status.links);
     if (role_ == Role::kArchive) review_synchronization(read_clocks());
     monitor.set_off_air_feeds(keeper_.find_off_air_feeds(now));

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "node/status.h"
@@ -14,18 +13,23 @@ namespace feedrelay {
 // delay is short.
 Duration get_critical_margin(Duration delay);
 
+struct SupplySample {
+  const NodeStatus& status;
+  Instant time;
+  bool is_overloaded = false;  // A worker of the node has no CPU time to spare.
+};
+
 class BacklogTracker {
  public:
-  // `feeds` were sampled at `sample_time`.
-  void review(std::span<const FeedStatus> feeds, Instant sample_time, Duration delay);
+  void review(const SupplySample& sample, Duration delay);
   // For FeedInput::backlog.
   std::optional<Duration> find_backlog(const std::string& feed) const;
 
  private:
   struct Pull {
     Duration margin{};
-    // The margin has shrunk only with time since it was ample. A request for older packets, as after an outage further
-    // downstream, lowers it at once.
+    // Since the margin was ample, it has shrunk only with time, and this node has had CPU time to spare. A request for
+    // older packets, as after an outage further downstream, lowers it at once.
     bool is_continuous = false;
     Duration backlog{};
   };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "connection/connection.h"
-#include "records/backlog_tracker.h"
 #include "runtime/sampler.h"
 #include "wire/link_messages.h"
 
@@ -20,19 +19,19 @@ constexpr size_t kMaxEntryBytes = kMaxMessageBytes - 16;
 
 }  // namespace
 
-std::vector<Buffer> ShortageTracker::review(Instant now, const NodeStatus& status, Instant sample_time,
-                                            Duration delay) {
+std::vector<Buffer> ShortageTracker::review(Instant now, const SupplySample& sample, Duration delay) {
+  const NodeStatus& status = sample.status;
   bool has_news = false;
   const auto add_shortage = [&](uint32_t feed_hash) {
     ShortagePeriod& shortage =
-        shortages_.try_emplace(feed_hash, ShortagePeriod{feed_hash, sample_time, kLongAgo}).first->second;
+        shortages_.try_emplace(feed_hash, ShortagePeriod{feed_hash, sample.time, kLongAgo}).first->second;
     has_news |= now - std::exchange(shortage.end, now) > kHeartbeatInterval;
   };
   for (const FeedStatus& feed : status.feeds) {
     if (feed.margin < get_critical_margin(delay)) add_shortage(hash_feed_name(feed.name));
   }
-  const bool has_stalled = now - sample_time > kSampleInterval + delay / 5;
-  if (has_stalled || (status.admission && sample_time - status.admission->shortage_time < kHeartbeatInterval))
+  const bool is_late = sample.is_overloaded || now - sample.time > kSampleInterval + delay / 5;
+  if (is_late || (status.admission && sample.time - status.admission->shortage_time < kHeartbeatInterval))
     add_shortage(ShortagePeriod::kAllFeeds);
   if (std::ranges::none_of(status.links, [](const LinkStatus& link) { return link.is_upstream && link.is_healthy; }))
     isolation_time_ = now;

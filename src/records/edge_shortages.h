@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "records/backlog_tracker.h"
 #include "records/record_messages.h"
 
 namespace feedrelay {
@@ -13,8 +14,8 @@ namespace feedrelay {
 // At an edge.
 class ShortageTracker {
  public:
-  // `status` was sampled at `sample_time`. Call it for every sample. Returns the messages for the gateways.
-  std::vector<Buffer> review(Instant now, const NodeStatus& status, Instant sample_time, Duration delay);
+  // Call it for every sample. Returns the messages for the gateways.
+  std::vector<Buffer> review(Instant now, const SupplySample& sample, Duration delay);
 
  private:
   std::map<uint32_t, ShortagePeriod> shortages_;  // The last one of each feed.

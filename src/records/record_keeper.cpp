@@ -185,10 +185,10 @@ void RecordKeeper::detect_pause(Instant now) {
   subscriptions_.restart_timeouts(now);
 }
 
-void RecordKeeper::review_supply(Instant now, const NodeStatus& status, Instant sample_time) {
-  if (self_.role == Role::kIngest) backlogs_.review(status.feeds, sample_time, config_->delay);
+void RecordKeeper::review_supply(Instant now, const SupplySample& sample) {
+  if (self_.role == Role::kIngest) backlogs_.review(sample, config_->delay);
   if (self_.role != Role::kEdge) return;
-  for (const Buffer& message : shortages_.review(now, status, sample_time, config_->delay)) send_to_gateways(message);
+  for (const Buffer& message : shortages_.review(now, sample, config_->delay)) send_to_gateways(message);
 }
 
 void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherStatus>& publishers,

@@ -32,8 +32,8 @@ class RecordKeeper {
   void set_revocation_check(RevocationCheck is_revoked) { subscriptions_.set_revocation_check(std::move(is_revoked)); }
   // `peer` is the name of an authenticated node.
   void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
-  // Call these two every kReviewInterval. `status` is this node's, and was sampled at `sample_time`.
-  void review_supply(Instant now, const NodeStatus& status, Instant sample_time);
+  // Call these two every kReviewInterval.
+  void review_supply(Instant now, const SupplySample& sample);
   void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds,
               std::span<const LinkStatus> links = {});
 

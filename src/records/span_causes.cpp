@@ -48,6 +48,8 @@ void SpanCauses::add_phase(const Record& record, Outcome reported, WallTime star
     interval.finding = {Outcome::kVenue, phase.event};
   } else {
     for (const EventKind kind : {EventKind::kPublisherLost, EventKind::kVenueUnreachable, EventKind::kUplinkImpaired}) {
+      // An ingest that suspends a feed lacks its packets too.
+      if (kind == EventKind::kUplinkImpaired && reported == Outcome::kNetwork && !record.reason.empty()) continue;
       // It began within a report of the last contact. Packets whose slots follow its end could still be repaired, so
       // it explains those only if the subscriber knows no other fault.
       for (const Event& event : find_events(kind)) {

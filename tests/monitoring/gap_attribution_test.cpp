@@ -577,6 +577,12 @@ TEST_F(IngestBacklogTest, PacketsThatTheUplinkDoesNotCarryAreTheVenues) {
   EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 4);
 }
 
+TEST_F(IngestBacklogTest, AnOverloadedIngestDoesNotChargeTheVenue) {
+  overloaded_node_ = "a-ingest";
+  run_backlog(RecordKeeper::kReviewInterval);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 4);
+}
+
 TEST_F(IngestBacklogTest, ARequestForOldPacketsDoesNotChargeTheVenue) {
   run_backlog(config_->delay);
   EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 4);

@@ -185,7 +185,7 @@ class DeliveryRecordsTest : public testing::Test {
       update_publishers();
       if (now_.time_since_epoch() % RecordKeeper::kReviewInterval != 0s) continue;
       for (auto& [name, keeper] : keepers_) {
-        keeper.review_supply(now_, get_node_status(name), now_);
+        keeper.review_supply(now_, {get_node_status(name), now_, name == overloaded_node_});
         keeper.review(get_time(),
                       name == "a-ingest"    ? publishers_
                       : name == "c-archive" ? archive_publishers_
@@ -228,6 +228,7 @@ class DeliveryRecordsTest : public testing::Test {
   std::map<std::string, std::vector<LinkStatus>> links_;  // By node.
   std::map<Instant, StreamPosition> packets_;             // Of "feed", by their times: the position after each.
   NodeStatus ingest_status_;
+  std::string overloaded_node_;
   std::vector<Message> messages_;
   double loss_fraction_ = 0;
   std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };
