@@ -7,6 +7,8 @@
 namespace feedrelay {
 namespace {
 
+constexpr int kPrecedencePassCount = 4;
+
 RangeSet shift_ranges(const RangeSet& times, Duration shift) {
   RangeSet shifted;
   for (const SequenceRange& range : times.get_ranges()) {
@@ -98,6 +100,7 @@ class ChainBuilder {
   // and of two such segments the one with the higher term, or else the earlier one.
   void resolve_overlaps() {
     std::vector<Node*> open_nodes;
+    std::vector<std::pair<const Node*, Node*>> precedences;
     for (Node& node : nodes_) {
       if (!node.link || intersect_ranges(node.segment.packets, node.epoch->published).is_empty()) continue;
       std::erase_if(open_nodes, [&](const Node* other) { return other->segment.end_time <= node.segment.start_time; });
@@ -114,11 +117,17 @@ class ChainBuilder {
                                             ? has_aired(node)
                                             : has_terms && node.link->term.outranks(earlier->link->term);
         Node& loser = is_later_preferred ? *earlier : node;
-        loser.rival_depth = std::max(loser.rival_depth, (is_later_preferred ? node : *earlier).rival_depth + 1);
+        precedences.emplace_back(is_later_preferred ? &node : earlier, &loser);
         if (has_aired(loser) && has_terms) loser.fork_epoch = is_later_preferred ? node.id : earlier->id;
         loser.is_rival |= has_aired(loser) && !has_terms;
       }
       open_nodes.push_back(&node);
+    }
+    // Precedence can pass forwards and backwards in time, and can form a cycle.
+    for (int pass = 0; pass < kPrecedencePassCount; ++pass) {
+      for (const auto& [winner, loser] : precedences)
+        loser->rival_depth = std::max(loser->rival_depth, winner->rival_depth + 1);
+      std::ranges::reverse(precedences);
     }
   }
 

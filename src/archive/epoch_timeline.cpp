@@ -146,8 +146,9 @@ void EpochTimeline::apply_succession(EpochId id) {
     const Entry& successor = entries_.at(successor_id);
     const std::optional<EpochMarks>& marks = successor.epoch->knowledge.marks;
     if (successor.epoch->last_time == WallTime{} || entry.epoch->last_time == WallTime{}) continue;
+    // Consecutive packets can have equal timestamps, and the predecessor's has to come first.
     const Duration overlap = marks && marks->predecessor == id
-                                 ? entry.get_end_time() - successor.get_start_time()
+                                 ? entry.get_end_time() + 1ns - successor.get_start_time()
                                  : get_parent_end_time(successor_id) - successor.get_link_time();
     entry.shift = limit_shift(entry.shift - std::max(overlap, Duration{}));
   }

@@ -9,8 +9,6 @@ namespace {
 
 using Kind = SideMatch::Kind;
 
-// A network moves a datagram by fewer positions.
-constexpr size_t kMaxReorderDistance = 64;
 constexpr uint32_t kNoIndex = ~uint32_t{0};
 
 size_t measure_distance(size_t left, size_t right) { return std::max(left, right) - std::min(left, right); }

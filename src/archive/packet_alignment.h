@@ -10,6 +10,9 @@
 
 namespace feedrelay {
 
+// A network moves a datagram by fewer positions.
+inline constexpr size_t kMaxReorderDistance = 64;
+
 // Consecutive indexes of both windows.
 struct AlignedInterval {
   size_t chain_begin = 0;

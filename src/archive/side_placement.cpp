@@ -201,9 +201,10 @@ class Placer {
   void insert_between_anchors(const Filling& filling) {
     const AlignedInterval& interval = filling.interval;
     size_t chain_index = interval.chain_begin;
-    for (size_t index = interval.side_begin; index < interval.side_end; ++index) {
+    const size_t first_index = interval.side_begin - std::min(interval.side_begin, kMaxReorderDistance);
+    for (size_t index = first_index; index < interval.side_end; ++index) {
       const SideMatch& match = alignment_.matches[index];
-      if (match.kind == MatchKind::kNone)
+      if (match.kind == MatchKind::kNone && index >= interval.side_begin)
         insertions_[index] = {chain_index, estimate_time(index, filling.start_offset)};
       if (match.is_duplicate() && match.chain_index < interval.chain_end)
         chain_index = std::max(chain_index, match.chain_index + 1);
