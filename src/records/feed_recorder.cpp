@@ -59,7 +59,9 @@ void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   for (FeedInput input : message.entries) {
     input.activity.convert_times(message.send_time, now);
     const bool is_standby = input.state == PublisherState::kStandingBy;
-    ingest.inputs[{input.feed_hash, is_standby ? input.activity.process_id : input.activity.run_id}] = {input, now};
+    HeardInput& held = ingest.inputs[{input.feed_hash, is_standby ? input.activity.process_id : input.activity.run_id}];
+    // The copy that another gateway passes on may arrive after a newer message.
+    if (message.send_time >= held.send_time) held = {input, now, message.send_time};
   }
   if (!message.feed_names) return;
   for (const std::string& name : *message.feed_names)

@@ -44,6 +44,7 @@ class FeedRecorder {
   struct HeardInput {
     FeedInput input;
     Instant heard_time;
+    Instant send_time = kLongAgo;  // On the ingest's clock.
   };
   struct AnnouncedFeed {
     Instant first_heard_time;

@@ -49,6 +49,21 @@ TEST_F(DeliveryViewTest, TheGapsOfAnEdgesRestartAreNoLossOfThatEdge) {
   EXPECT_THAT(list_event_names(), ElementsAre("node_unreachable", "edge_impaired"));
 }
 
+TEST_F(DeliveryViewTest, ALateCopyOfAnIngestsReportIsNoSilenceOfAFeedThatHasStarted) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(5s);
+  publishers_[0] = {"feed", PublisherState::kWaiting};
+  publishers_[0].activity.run_id = 2;
+  run_for(2s);
+  const Buffer late_copy = encode_message(
+      FeedInputs{"a-ingest", now_, {{hash_feed_name("feed"), PublisherState::kWaiting, publishers_[0].activity}}});
+  publishers_[0].state = PublisherState::kSending;
+  run_for(1s);
+  messages_.push_back({"a-gateway-1", "a-gateway-0", late_copy});
+  run_for(3s);
+  EXPECT_THAT(list_event_names(), testing::Each("off_air"));
+}
+
 TEST_F(DeliveryViewTest, AnOffsetSkipsTheNewestEvents) {
   for (const char* edge : {"a-edge", "b-edge", "c-edge"}) {
     keepers_.erase(edge);
