@@ -1,5 +1,7 @@
 # Shedding load
 
+[slack-scheduler.md](slack-scheduler.md) has replaced the order of the links and the size of a cut that this entry describes.
+
 ## Problem
 
 Every reaction to a lag added load: smaller batches, more timers, copies, and more wake-ups after one socket overflow. Links were

@@ -57,6 +57,8 @@ class LinkSender {
   void prefetch_buffers() const;
   // Sets next_slot_ if so.
   bool has_work(Instant now) { return find_most_urgent_stream(now, next_slot_) != nullptr; }
+  // The slot up to which its fresh packets have been sent, or were skipped in an outage.
+  Instant get_frontier() const { return is_queued_ ? std::max(fresh_slot_, next_slot_) : fresh_slot_; }
   // Sends due progress messages and copies.
   void handle_timers(Instant now);
   Instant get_deadline() const;

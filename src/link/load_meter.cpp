@@ -52,9 +52,10 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   sum.max_slack = std::max({sum.max_slack, previous.slack, sample.slack});
   add(sum.seconds, to_seconds(interval));
   add(sum.uplink_seconds, to_seconds(std::min(uplink_time, interval)));
-  // More repairs than those of a healthy path follow a burst of loss, and end.
+  // More repairs than those of a healthy path follow a burst of loss, and end. An uplink's capacity is its rate.
+  const double repair_factor = 2 * uplink_time > interval ? 1 : kRepairFactor;
   add(sum.sent_bytes,
-      std::max(sample.fresh_bytes - previous.fresh_bytes, (sample.sent_bytes - previous.sent_bytes) / kRepairFactor));
+      std::max(sample.fresh_bytes - previous.fresh_bytes, (sample.sent_bytes - previous.sent_bytes) / repair_factor));
   add(sum.received_bytes, sample.received_bytes - previous.received_bytes);
   add(sum.slack_loss, previous.slack && sample.slack ? to_seconds(*previous.slack - *sample.slack) : 0);
   add(sum.input_wait_growth, to_seconds(sample.input_wait - previous.input_wait));

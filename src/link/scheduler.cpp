@@ -336,7 +336,7 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   for (const LinkSender* link : links) {
     const bool has_media = link->is_queued_ || now - link->last_batch_time_ < get_max_lag();
     if (is_served(*link) && has_media && link->fresh_slot_ != kNever)
-      slacks.emplace_back(link->fresh_slot_ - link->slack_floor_ - now, link->slack_floor_);
+      slacks.emplace_back(link->get_frontier() - link->slack_floor_ - now, link->slack_floor_);
   }
   max_input_margin_.reset();
   if (!slacks.empty()) {
@@ -348,7 +348,8 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
     if (is_late() && !meter_.is_uplink_limited() && meter_.get_lag() > tick_period_)
       max_input_margin_ = std::max<Duration>(median->first, 0s) + median->second + get_max_lag();
   }
-  sample.sent_bytes = static_cast<double>(sent_bytes_);
+  // A burst that has overdrawn the uplink counts while the uplink pays it off.
+  sample.sent_bytes = static_cast<double>(sent_bytes_) + std::min(uplink_bucket_.get_balance(), 0.0);
   sample.fresh_bytes = fresh_bytes_;
   sample.received_bytes = received_bytes_;
   sample.feed_cost = feed_cost_;
@@ -360,7 +361,7 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
   const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
     const LinkSender& link = *entry.second;
-    return link.is_guaranteed_ && link.fresh_slot_ - link.slack_floor_ * 2 / 3 < now &&
+    return link.is_guaranteed_ && link.get_frontier() - link.slack_floor_ * 2 / 3 < now &&
            now - link.enqueue_time_ > 2 * tick_period_;
   });
   starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;
