@@ -26,3 +26,5 @@ Two independent tests (model-run) reported that `delete` erases 112 payloads bef
 | The selection | 5288-6524 | None |
 
 Payloads 5288 to 5399 never aired, and their only timestamps are in the range. The result is the same if the spool is saved before the command. The tests had taken the selection from a replay that lacked the spool.
+
+**Fixed** by [deletion-holds.md](deletion-holds.md): nothing is erased by its distance from a cut. `KeepsThemAfterALongLoss` passes.

@@ -25,3 +25,5 @@ The first conversion was wrong in three ways; see [bug-deletion-time-from-wrong-
 **Tests.** `ReplayCompleteness.ADeletion*`, `AReplacedPublisherDoesNotRestoreDeletedPayloads`, and `DeletionScope.AppliesToPacketsThatAnArchiveSavedBeforeItGotTheOrder`.
 
 **Cost.** Manifest version 4. The deleted part of a backlog is still uploaded and written once. Every confirmed `delete` stores an order, even if it finds nothing.
+
+**Replaced** by [deletion-holds.md](deletion-holds.md). A time among unsaved packets is no longer an error: the command erases the rest, holds those, and exits with 4.

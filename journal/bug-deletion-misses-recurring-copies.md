@@ -1,4 +1,4 @@
-# A deletion misses spooled copies of recurring payloads (open)
+# A deletion misses spooled copies of recurring payloads
 
 **Found by** the independent storage test (model-run).
 
@@ -12,3 +12,5 @@ of 200 packets before `--from` if the standby had dropped a backlog there. That 
 A digest of several consecutive payloads does not help either: a repeated clip is longer than any such window. `delete` now warns in this case, and does not print "deleted".
 
 **Test.** `DeletionOfCopies.ErasesSpooledPayloadsThatRecurWithinTheSelection`, as an expected failure.
+
+**Fixed** by [deletion-holds.md](deletion-holds.md): the copy is withheld, and `--resume` erases it as one range between two located times.

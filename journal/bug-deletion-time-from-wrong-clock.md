@@ -18,3 +18,5 @@ With two archives of which one is wrong, the earlier conversion counts, so selec
 
 **Not fixed.** No fix is possible for the reboot, which the same test reported: an earlier spool with a right clock and a later one whose clock was behind are the same files.
 `ADeletionOfAllAppliesToASpoolAfterAReboot` is expected to fail. For an operator's host that is as far ahead as the archives, see [bug-deletion-with-all-clocks-ahead.md](bug-deletion-with-all-clocks-ahead.md).
+
+**Replaced** by [deletion-holds.md](deletion-holds.md). Both spools are now withheld after a reboot, and the operator erases or releases them. The expected failure passes.

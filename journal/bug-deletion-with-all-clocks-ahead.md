@@ -23,3 +23,5 @@ And a rebooted publisher gave no lead over the corrected clock, so the step coun
 **Cost.** Manifest version 6, and one write of it per step of over 100 ms. Two reboots, with a slow clock in between, leave an archive's readings too early, which can spare packets of a spool.
 
 **No fix is possible** for a spool that is recorded between the command and a reboot that corrects the archives. All disks are then the same as if the clocks had been right, and the command had come just before the reboot.
+
+**Replaced** by [deletion-holds.md](deletion-holds.md). The corrections are deleted. Such a spool is withheld, and `--release` serves it (`ErasesNoLaterSpoolIfTheClocksAreCorrectedDuringAReboot`).

@@ -1,4 +1,4 @@
-# Open: a power loss after a SIGKILL loses input that the spool had not synced
+# A power loss after a SIGKILL loses input that the spool had not synced
 
 **Found by** `feedrelay-lab sweep`, seed 5001386.
 
@@ -11,3 +11,7 @@ A restarted publisher syncs every segment that it finds before it uses it (`Savi
 **Not fixed.** The loss is within the documented 3 s of a power loss. Only continuous syncs would prevent it, and they take disk bandwidth from saving. Even they would lose the input of one sync. The checker is unchanged.
 
 **Test.** `Saving.APowerLossJustAfterACutKeepsTheInput` is the expected failure for unsynced input.
+
+**Fixed later** for input that only the spool has. The spool is synced every 50 ms once no archive's live end has advanced for 0.5 s. The publisher's own verdict on its ingests takes
+2.5 s, which is too late. A limit on the packets' age would make all spools sync whenever a host is overloaded, which [save-lag.md](save-lag.md) found to slow the archives; a late path still advances.
+The test passes, also with a cut of the live path alone. The first 0.6 s after a cut, and input before a SIGKILL that no process syncs, can still be lost in a power loss.

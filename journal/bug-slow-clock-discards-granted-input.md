@@ -28,3 +28,6 @@ bounds. Test: `TentativeEpochsTest.TheNextPublisherReportsTheInputThatAFullSpool
 timestamps, and the publisher discards the input. Two options were considered, and neither was built. A smaller tolerance lets nodes whose clocks are wrong by seconds,
 which is a normal fault, misdate a correct host. Stamping the input at the grant's start gives seconds of packets one slot.
 `TentativeEpochsTest.GrantedInputIsSavedIfTheClockIsSlightlyBehind` is expected to fail.
+
+**The signal.** A host that is behind and nodes that are ahead look the same, and saving the input would break the grant's period in the second case. So the input is counted, and raises
+`granted_input_discarded`. `InputThatOnlyTheNodesTakeForGrantedIsCountedWithAnAlarm` replaces the expected failure.

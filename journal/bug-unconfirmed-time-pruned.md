@@ -18,3 +18,6 @@ clock was unconfirmed. Only a deletion with both times trusts timestamps of the 
 
 **Not fixed.** A wrong time stays wrong in listings and in replay by time. No fix is possible: a host that recorded 40 days ago with a right clock and was then off leaves the same
 spool, and no node has heard either. `ProvisionalTime.IsCorrectedAfterARebootWithARightClock` is expected to fail.
+
+**The signal.** The argument holds, so listings mark such an epoch `time_unconfirmed`, for every time range between its stamps and its latest possible end.
+`ThatNoClockCanCorrectIsReportedForAllTimesThatMayBeTheTrueOne` replaces the expected failure.

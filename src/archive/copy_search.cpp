@@ -7,7 +7,7 @@ namespace feedrelay {
 CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection,
                        const MergedEpochs& epochs, const std::vector<EpochRange>& selected)
     : fetcher_(survey, timeout) {
-  for (const auto& [epoch, range] : selected) selected_[epoch] = range;
+  for (const auto& [epoch, range] : selected) selected_[epoch].add(range);
   const EpochTimeline timeline(epochs, selection.feed);
   for (const auto& [time, boundary] :
        {std::pair(selection.from, &MergedEpoch::from), std::pair(selection.to, &MergedEpoch::to)}) {

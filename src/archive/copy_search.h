@@ -37,7 +37,7 @@ class CopySearch {
   Instant read_part(Instant now, size_t part_index);
 
   ReplayFetcher fetcher_;
-  std::map<EpochId, SequenceRange> selected_;
+  std::map<EpochId, RangeSet> selected_;
   std::deque<ReplayParts> plans_;  // One per time. `assembler_` reads the first.
   std::optional<ReplayAssembler> assembler_;
   std::vector<Copies> copies_;

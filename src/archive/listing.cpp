@@ -140,7 +140,17 @@ RecordedEpoch describe_epoch(const StreamKey& stream, const MergedEpoch& epoch, 
           .range = range,
           .missing = RangeSet{range}.get_difference(epoch.held).get_ranges(),
           .certain_range =
-              intersect_ranges(sequences, {epoch.keyframe.value_or(epoch.from.later_begin), epoch.to.earlier_end})};
+              intersect_ranges(sequences, {epoch.keyframe.value_or(epoch.from.later_begin), epoch.to.earlier_end}),
+          .is_time_unconfirmed = epoch.knowledge.marks && epoch.knowledge.marks->latest_end_time};
+}
+
+void add_unconfirmed_epoch(const Selection& selection, const StreamKey& stream, const MergedEpoch& epoch,
+                           Listing& listing) {
+  const std::optional<WallTime> end_time =
+      epoch.knowledge.marks ? epoch.knowledge.marks->latest_end_time : std::nullopt;
+  if (end_time && !epoch.is_deleted() && selection.from < end_time &&
+      epoch.first_time < selection.to.value_or(WallTime::max()))
+    listing.unconfirmed_epochs.push_back({stream.feed, stream.epoch, *end_time});
 }
 
 void add_epoch(const Selection& selection, const StreamKey& stream, const MergedEpoch& epoch, bool includes_tail,
@@ -202,6 +212,7 @@ Listing compute_listing(const Selection& selection, const ListReplies& replies, 
     if (selection.epoch && stream.epoch != *selection.epoch) continue;
     const EpochTimeline& timeline = timelines.at(stream.feed);
     add_doubts(granted, purpose, epochs, timeline, stream, listing);
+    add_unconfirmed_epoch(granted, stream, epoch, listing);
     const bool is_sequence_early =
         !selection.from && selection.first_sequence.value_or(kEndOfSequences) < epoch.from.earlier_end;
     listing.starts_before_grant |= epoch.starts_before_grant && (is_from_early || is_sequence_early);

@@ -101,7 +101,8 @@ class Saver::State {
             .spool_bytes = spool.get_log().get_index().get_file_bytes(),
             .save_lag = spool.get_save_lag(now),
             .reachable_archives = get_usable_archives(now).size(),
-            .alarms = alarms_.get_alarms()};
+            .alarms = alarms_.get_alarms(),
+            .discarded_granted_packets = spool.get_discarded_granted_count()};
   }
 
   Endpoint endpoint;
@@ -164,6 +165,8 @@ class Saver::State {
         if (options_.publication != nullptr &&
             std::exchange(archive.answered_offer_time, report->offer_time) != report->offer_time)
           options_.publication->clock.add_sample(now, archive.link.get_name(), report->offer_time, report->wall_time);
+        if (report->has_live_path && !report->epochs.empty())
+          spool.note_live_end(now, report->epochs.front().epoch, report->received_end);
         std::vector<EpochId> ended_epochs;
         if (now < trust_time_) report->epochs.clear();
         // A copy on an archive that is about to be removed counts only if too few others remain.
@@ -311,6 +314,7 @@ class Saver::State {
     alarms_.set_alarm(now, "spool_full", spool.describe_failure(now));
     alarms_.set_alarm(now, "spool_stalled", spool.describe_stall(now));
     alarms_.set_alarm(now, "spool_unreadable", spool.describe_read_error());
+    alarms_.set_alarm(now, "granted_input_discarded", spool.describe_discarded_input(now));
     alarms_.set_alarm(now, "clock_wrong", describe_clock_error());
     const uint64_t damaged_count = spool.get_log().get_counters().damaged_blocks;
     if (damaged_count > 0)

@@ -33,6 +33,14 @@ struct RecordedEpoch {
   SequenceRange range;  // Contains all selected packets. A hole at either end of a time range may lie outside it.
   std::vector<SequenceRange> missing;  // The parts of `range` that no reachable archive holds.
   SequenceRange certain_range;         // The part of `range` that is proven to be selected.
+  bool is_time_unconfirmed = false;
+};
+
+// No node could confirm its timestamps, so it may be later than they say.
+struct UnconfirmedEpoch {
+  std::string feed;
+  EpochId epoch{};
+  WallTime latest_end_time;
 };
 
 struct Listing {
@@ -49,6 +57,7 @@ struct Listing {
   std::string unsaved_boundary;
   bool starts_before_grant = false;  // The selection explicitly includes packets before Grant::not_before.
   bool lacks_known_packets = false;  // Some selected packets exist, or did, and no archive that replied holds them.
+  std::vector<UnconfirmedEpoch> unconfirmed_epochs;  // Those whose stamped or true time may be selected.
 };
 
 }  // namespace feedrelay

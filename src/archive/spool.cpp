@@ -15,6 +15,10 @@ constexpr Duration kOverdueAge = 1500ms;
 constexpr Duration kSyncLag = 2s;
 constexpr Duration kMaxUnsyncedLag = 10s;
 constexpr Duration kSyncInterval = 1s;
+// Two intervals of the archives' reports. The live path has then stopped, and is not just late.
+constexpr Duration kLiveStallTimeout = 500ms;
+constexpr Duration kOnlyCopySyncInterval = 50ms;
+constexpr Duration kDiscardAlarmHoldTime = 10min;
 // How long a packet that the spool does not have may still be acknowledged, because the live path carried it.
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
@@ -50,6 +54,7 @@ Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, u
              std::shared_ptr<const PublicationState> publication, WallTime not_before)
     : feed_(std::move(feed)),
       max_bytes_(max_bytes),
+      not_before_(not_before),
       publication_(std::move(publication)),
       disk_(std::move(disk)),
       record_file_(disk_),
@@ -66,7 +71,7 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
     epoch_start_ = header.sequence;
     epoch_start_time_ = now;
     epoch_bytes_ = 0;
-    received_end_ = 0;
+    received_end_ = live_end_ = 0;
   }
   marks_.add_packet(now, header);
   epoch_bytes_ += payload.size();
@@ -158,6 +163,12 @@ RangeSet Spool::release_packets(EpochId epoch, const RangeSet& ranges) {
   return released;
 }
 
+void Spool::note_live_end(Instant now, EpochId epoch, Sequence end) {
+  if (epoch != current_epoch_ || end <= live_end_) return;
+  live_end_ = end;
+  live_progress_time_ = now;
+}
+
 void Spool::release_end(EpochId epoch) {
   if (!unsaved_.contains(epoch)) has_released_earlier_epoch_ |= marks_.release_epoch(epoch);
 }
@@ -169,6 +180,7 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   if (publication_ != nullptr) {
     const Duration host_offset = wall_time.time_since_epoch() - now.time_since_epoch();
     update_provisional_clock(host_offset);
+    count_discarded_input(now, wall_time);
     if (has_adopted_) finalize_leftover_epochs(host_offset, wall_time);
   }
   if (has_adopted_) adopt_tentative_epochs(now, wall_time);
@@ -213,7 +225,12 @@ void Spool::adopt_tentative_epochs(Instant now, WallTime wall_time) {
     return has_record ? std::optional(get_record(epoch)) : std::nullopt;
   };
   const std::optional<EpochId> waiting_epoch = publication_ != nullptr ? publication_->waiting_epoch : std::nullopt;
-  for (const auto& [epoch, packets, marks] : tentative_.take_decisions(now, find_record, waiting_epoch)) {
+  const Duration clock_lag =
+      tentative_.is_empty() ? Duration{} : measure_clock_lag(wall_time.time_since_epoch() - now.time_since_epoch());
+  for (const auto& [epoch, packets, marks, granted_count] :
+       tentative_.take_decisions(now, find_record, waiting_epoch, clock_lag)) {
+    discarded_granted_count_ += granted_count;
+    if (granted_count > 0) granted_discard_time_ = now;
     if (packets.is_empty()) {
       release_end(epoch);
       continue;
@@ -227,6 +244,26 @@ void Spool::adopt_tentative_epochs(Instant now, WallTime wall_time) {
     add_earlier_packets(now, {feed_, epoch}, packets, wall_time);
     std::ranges::stable_sort(arrivals_, {}, &Arrival::time);
   }
+}
+
+// How far the host's clock is behind most nodes, if that is too little for them to outvote it.
+Duration Spool::measure_clock_lag(Duration host_offset) const {
+  if (publication_ == nullptr || publication_->clock.get_peer_offsets().empty()) return {};
+  std::vector<Duration> lags;
+  for (const auto& [name, offset] : publication_->clock.get_peer_offsets()) lags.push_back(offset - host_offset);
+  std::ranges::sort(lags);
+  const Duration lag = lags[(lags.size() - 1) / 2];
+  return lag > kMinClockStep && lag <= ReferenceClock::kTolerance ? lag : Duration{};
+}
+
+void Spool::count_discarded_input(Instant now, WallTime wall_time) {
+  const uint64_t count = publication_->discarded_early_count - seen_early_count_;
+  if (count == 0) return;
+  seen_early_count_ += count;
+  const Duration lag = measure_clock_lag(wall_time.time_since_epoch() - now.time_since_epoch());
+  if (lag == 0s || wall_time + lag < not_before_) return;
+  discarded_granted_count_ += count;
+  granted_discard_time_ = now;
 }
 
 // An earlier publisher has exited before it knew the keyframe flags of those of `packets` that have no final copy.
@@ -360,13 +397,30 @@ bool Spool::is_cut_stored(EpochId epoch) const {
 // A packet that only waits for the archives' disks survives this host's power loss without a sync. Where the spool
 // shares storage with an archive, a sync would take the bandwidth that saving lacks.
 bool Spool::needs_sync(Instant now) const {
-  if (get_save_lag(now) > kMaxUnsyncedLag || tentative_.get_start_time() < now - kSyncLag) return true;
+  if (get_save_lag(now) > kMaxUnsyncedLag) return true;
   if (ahead_epoch_ && ahead_timestamp_ > WallTime{now.time_since_epoch() + source_clock_offset_ + kSyncLag})
     return true;
   const auto oldest = std::ranges::find_if(arrivals_, [&](const Arrival& arrival) {
     return arrival.epoch != current_epoch_ || arrival.range.end > received_end_;
   });
   return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
+}
+
+bool Spool::has_only_copy(Instant now) const {
+  if (tentative_.get_start_time() < now - kLiveStallTimeout) return true;
+  if (!current_epoch_ || now - live_progress_time_ < kLiveStallTimeout) return false;
+  const RangeSet undelivered = select_unsaved(*current_epoch_, {{live_end_, kEndOfSequences}});
+  return !undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty();
+}
+
+// Returns when to call it again.
+Instant Spool::sync_only_copy(Instant now) {
+  if (!log_.has_unsynced_commit() || !has_only_copy(now)) return kNever;
+  if (now >= only_copy_sync_time_ + kOnlyCopySyncInterval) {
+    only_copy_sync_time_ = now;
+    log_.start_sync();
+  }
+  return log_.has_unsynced_commit() ? only_copy_sync_time_ + kOnlyCopySyncInterval : kNever;
 }
 
 Instant Spool::poll(Instant now) {
@@ -392,7 +446,8 @@ Instant Spool::poll(Instant now) {
   if (now >= check_time_ + kAbandonInterval) abandon_lost_packets(now);
   const Instant record_deadline = record_file_.poll(now);
   const Instant log_deadline = std::min(record_deadline, log_.poll(now));
-  return std::min({log_deadline, disk_.get_deadline(now), tentative_.get_deadline(now)});
+  const Instant sync_deadline = sync_only_copy(now);
+  return std::min({log_deadline, sync_deadline, disk_.get_deadline(now), tentative_.get_deadline(now)});
 }
 
 void Spool::abandon_lost_packets(Instant now) {
@@ -563,6 +618,15 @@ std::string Spool::describe_stall(Instant now) const {
   return fmt::format(
       "an operation on the spool's disk has not finished after {:.0f} s; {} unsaved packets are only in memory",
       to_seconds(age), count_unwritten_packets());
+}
+
+std::string Spool::describe_discarded_input(Instant now) const {
+  if (now - granted_discard_time_ > kDiscardAlarmHoldTime) return {};
+  return fmt::format(
+      "about {} packets were discarded, because they precede the grant by this host's clock, although not by the "
+      "clocks "
+      "of the ingests and archives; correct the wrong clock",
+      discarded_granted_count_);
 }
 
 bool Spool::is_drained() const {

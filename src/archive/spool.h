@@ -37,6 +37,8 @@ class Spool {
   RangeSet release_packets(EpochId epoch, const RangeSet& ranges);
   // Two archives have the current epoch's packets below `end`, at least in memory.
   void set_received_end(Sequence end) { received_end_ = end; }
+  // The live path has brought the packets below `end` of `epoch` to an archive.
+  void note_live_end(Instant now, EpochId epoch, Sequence end);
   std::optional<EpochId> get_current_epoch() const { return current_epoch_; }
   // Call the first before reading from the log, and the second after. `wall_time` gives leftover packets their age.
   void run_completions(Instant now, WallTime wall_time = {});
@@ -63,6 +65,10 @@ class Spool {
   uint64_t count_unwritten_packets() const;
   // The unsaved packets whose blocks are damaged.
   uint64_t count_damaged_packets() const;
+  // The input that precedes the grant by the host's clock, and not by the nodes' clocks.
+  uint64_t get_discarded_granted_count() const { return discarded_granted_count_; }
+  // Empty unless that count has risen lately.
+  std::string describe_discarded_input(Instant now) const;
   bool is_drained() const;
   // Why packets are not being spooled. Empty if they are.
   std::string describe_failure(Instant now) const;
@@ -88,6 +94,10 @@ class Spool {
   void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
+  bool has_only_copy(Instant now) const;
+  Instant sync_only_copy(Instant now);
+  Duration measure_clock_lag(Duration host_offset) const;
+  void count_discarded_input(Instant now, WallTime wall_time);
   bool is_clock_stored(EpochId epoch) const;
   bool is_cut_stored(EpochId epoch) const;
   std::vector<EpochId> list_recorded_epochs() const;
@@ -115,6 +125,7 @@ class Spool {
   const std::string feed_;
   const std::string provisional_feed_ = feed_ + "/provisional";
   const uint64_t max_bytes_;
+  const WallTime not_before_;
   const std::shared_ptr<const PublicationState> publication_;
   MonitoredDisk disk_;
   EpochRecordFile record_file_;
@@ -134,6 +145,8 @@ class Spool {
   Sequence epoch_start_ = 0;
   Sequence next_sequence_ = 0;
   Sequence received_end_ = 0;
+  Sequence live_end_ = 0;
+  Instant live_progress_time_ = kLongAgo;  // When `live_end_` last rose.
   Instant epoch_start_time_;
   uint64_t epoch_bytes_ = 0;
   PacketRun batch_;
@@ -156,6 +169,11 @@ class Spool {
   std::map<EpochId, RangeSet> unspooled_ranges_;  // Unsaved and not in the spool, at the last check.
   Instant check_time_ = kLongAgo;
   Instant sync_time_ = kLongAgo;
+  Instant only_copy_sync_time_ = kLongAgo;
+
+  uint64_t seen_early_count_ = 0;  // Of PublicationState::discarded_early_count.
+  uint64_t discarded_granted_count_ = 0;
+  Instant granted_discard_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -24,6 +24,7 @@ struct SaverStatus {
   Duration save_lag{};  // The age of the oldest unsaved packet.
   size_t reachable_archives = 0;
   std::vector<Alarm> alarms;
+  uint64_t discarded_granted_packets = 0;  // They precede the grant only by the publisher's clock.
 };
 
 struct ArchivedFeedStatus {

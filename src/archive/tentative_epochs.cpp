@@ -52,7 +52,8 @@ void TentativeEpochs::write_packets(Instant now, bool needs_space) {
 }
 
 std::vector<TentativeEpochs::Decision> TentativeEpochs::take_decisions(Instant now, const RecordFinder& find_record,
-                                                                       std::optional<EpochId> waiting_epoch) {
+                                                                       std::optional<EpochId> waiting_epoch,
+                                                                       Duration clock_lag) {
   std::vector<Decision> decisions;
   for (auto& [epoch, entry] : epochs_) {
     const std::optional<EpochRecord> record = find_record(epoch, entry.is_leftover);
@@ -62,8 +63,11 @@ std::vector<TentativeEpochs::Decision> TentativeEpochs::take_decisions(Instant n
     if (now >= entry.discard_time) {
       decisions.push_back({epoch});
     } else if (record && !record->provisional_clock && epoch != waiting_epoch && !log_.find_read_error()) {
-      if (auto decision = decide_epoch(epoch, entry, record->timestamp_correction))
-        decisions.push_back(std::move(*decision));
+      std::optional<Decision> decision = decide_epoch(epoch, entry, record->timestamp_correction);
+      if (!decision) continue;
+      if (clock_lag > 0s && record->timestamp_correction == 0s)
+        decision->granted_count = count_granted_packets(*decision, not_before_ - clock_lag);
+      decisions.push_back(std::move(*decision));
     }
   }
   for (const Decision& decision : decisions) {
@@ -95,6 +99,17 @@ std::optional<TentativeEpochs::Decision> TentativeEpochs::decide_epoch(EpochId e
     decision.marks.first_timestamp = first.timestamp;
   }
   return decision;
+}
+
+// Those that `decision` discards, from the block with `start_time` on.
+uint64_t TentativeEpochs::count_granted_packets(const Decision& decision, WallTime start_time) const {
+  const StreamIndex& index = get_stream(decision.epoch);
+  const IndexEntry* const block = index.find_entry_at_time(start_time);
+  if (block == nullptr) return 0;
+  return index.get_held()
+      .get_intersection({{block->range.begin, kEndOfSequences}})
+      .get_difference(decision.packets)
+      .count_members();
 }
 
 void TentativeEpochs::read_first_packet(EpochId epoch, SequenceRange range, WallTime start_time) {

@@ -17,8 +17,9 @@ class TentativeEpochs {
   using RecordFinder = std::function<std::optional<EpochRecord>(EpochId epoch, bool is_leftover)>;
   struct Decision {
     EpochId epoch{};
-    RangeSet packets;  // To be saved. The others are removed from the log.
-    EpochMarks marks;  // Of `packets`. Without a first sequence number if the log no longer has the start.
+    RangeSet packets;            // To be saved. The others are removed from the log.
+    EpochMarks marks;            // Of `packets`. Without a first sequence number if the log no longer has the start.
+    uint64_t granted_count = 0;  // About so many of the others are within the clock's lag of the grant's start.
   };
 
   // `log` outlives this. Packets whose corrected timestamps are before `not_before` are not saved.
@@ -31,6 +32,7 @@ class TentativeEpochs {
   void add_packet(const PacketHeader& header, Bytes payload);
   void add_leftover_epoch(EpochId epoch) { epochs_[epoch].is_leftover = true; }
   bool contains(EpochId epoch) const { return epochs_.contains(epoch); }
+  bool is_empty() const { return epochs_.empty(); }
   std::vector<EpochId> list_epochs() const;
   // When the oldest epoch of add_packet was first written, or kNever.
   Instant get_start_time() const;
@@ -38,7 +40,7 @@ class TentativeEpochs {
   void write_packets(Instant now, bool needs_space);
   // Removes the epochs that are decided. One with a provisional clock is not, and neither is `waiting_epoch`.
   std::vector<Decision> take_decisions(Instant now, const RecordFinder& find_record,
-                                       std::optional<EpochId> waiting_epoch);
+                                       std::optional<EpochId> waiting_epoch, Duration clock_lag);
   // When take_decisions has to be called again, other than after a completion of the disk.
   Instant get_deadline(Instant now) const;
 
@@ -60,6 +62,7 @@ class TentativeEpochs {
 
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
   std::optional<Decision> decide_epoch(EpochId epoch, Entry& entry, Duration timestamp_correction);
+  uint64_t count_granted_packets(const Decision& decision, WallTime start_time) const;
   void read_first_packet(EpochId epoch, SequenceRange range, WallTime start_time);
 
   const std::string feed_;

@@ -199,6 +199,8 @@ void PublishSession::write_status(const Sample& sample, StatusReport& report) co
   const StatusSection saving = report.get_root().add_section("saving");
   saving.add_counter("saved_packets", "Packets that two archives have synced.", sample.saving->saved_packets);
   saving.add_counter("unspooled_packets", "Packets that the spool could not take.", sample.saving->unspooled_packets);
+  saving.add_counter("discarded_granted_packets", "Packets that precede the grant only by this host's clock.",
+                     sample.saving->discarded_granted_packets);
   saving.add_gauge("unsaved_packets", "Packets not saved yet.", static_cast<double>(sample.saving->unsaved_packets));
   saving.add_gauge("spool_bytes", "The spool's size.", static_cast<double>(sample.saving->spool_bytes));
   saving.add_gauge("lag_seconds", "The age of the oldest unsaved packet.", to_seconds(sample.saving->save_lag));

@@ -73,6 +73,13 @@ class ReplaySession final : private ReplayListener {
     uint64_t packet_count = 0;
     for (const RecordedEpoch& epoch : listing.epochs) packet_count += epoch.range.get_size();
     progress_.start(now, packet_count);
+    for (const auto& [feed, epoch, latest_end_time] : listing.unconfirmed_epochs) {
+      const std::string end_time = format_event_time(latest_end_time);
+      spdlog::warn("no node could confirm the timestamps of epoch {} of feed {}; it may have ended as late as {}",
+                   static_cast<uint64_t>(epoch), feed, end_time);
+      setup_.events.write_event("time_unconfirmed",
+                                {{"feed", feed}, {"epoch", static_cast<uint64_t>(epoch)}, {"latest_end", end_time}});
+    }
     if (!setup_.options.is_listing_only) return;
     fmt::print("{}", format_epoch_table(listing.epochs));
     for (const RecordedEpoch& epoch : listing.epochs) {

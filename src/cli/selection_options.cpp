@@ -142,7 +142,9 @@ std::string format_epoch_table(const std::vector<RecordedEpoch>& epochs) {
     for (const SequenceRange& range : epoch.missing) missing_count += range.get_size();
     table += fmt::format(kRow, epoch.feed, static_cast<uint64_t>(epoch.epoch), format_event_time(epoch.first_timestamp),
                          format_event_time(epoch.last_timestamp), epoch.range.begin, epoch.range.end - 1, missing_count,
-                         epoch.is_recording ? "recording" : "ended");
+                         epoch.is_recording          ? "recording"
+                         : epoch.is_time_unconfirmed ? "time_unconfirmed"
+                                                     : "ended");
   }
   return table;
 }

@@ -87,7 +87,8 @@ struct PublicationState {
   std::optional<EpochId> waiting_epoch;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.
   bool are_timestamps_final = false;
-  Duration host_clock_error{};  // The host's wall clock minus the network's. Zero unless the host is outvoted.
+  uint64_t discarded_early_count = 0;  // The packets whose final timestamps precede the grant.
+  Duration host_clock_error{};         // The host's wall clock minus the network's. Zero unless the host is outvoted.
   // This process's monotonic clock minus the kernel's. Stored offsets refer to the kernel's, which processes share.
   Duration (*read_clock_lead)() = [] { return Duration{}; };
 };

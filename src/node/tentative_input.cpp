@@ -7,7 +7,12 @@
 namespace feedrelay {
 
 void TentativeInput::add_early_input(const PublisherInput& input) {
-  if (is_enabled() && !options_.publication->are_timestamps_final) write_packet(early_epoch_, input);
+  if (!is_enabled()) return;
+  if (options_.publication->are_timestamps_final) {
+    ++options_.publication->discarded_early_count;
+  } else {
+    write_packet(early_epoch_, input);
+  }
 }
 
 void TentativeInput::add_waiting_input(const PublisherInput& input) {

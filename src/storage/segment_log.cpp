@@ -222,7 +222,9 @@ void SegmentLog::finish_commit(Instant now, const std::vector<StoredBlock>& bloc
 // Uses the read queue, so that a slow sync does not delay the writes that protect against SIGKILL.
 void SegmentLog::start_sync() {
   const auto& segments = index_.get_segments();
-  if (is_syncing_ || segments.empty()) return;
+  if (is_syncing_) return;
+  synced_commit_count_ = counters_.commits;
+  if (segments.empty()) return;
   std::vector<SegmentId> unsynced;
   for (auto segment = segments.lower_bound(first_unsynced_segment_); segment != segments.end(); ++segment) {
     unsynced.push_back(segment->second.id);

@@ -82,6 +82,8 @@ class SegmentLog {
   void remove(const StreamKey& stream, const RangeSet& ranges);
   // Makes earlier buffered writes durable. Does nothing while a sync is running.
   void start_sync();
+  // True if a commit has finished since the last sync started.
+  bool has_unsynced_commit() const { return synced_commit_count_ != counters_.commits; }
   Instant poll(Instant now);
 
   // True if every write and every removal has been submitted, and every write has completed.
@@ -134,6 +136,7 @@ class SegmentLog {
   std::optional<Instant> write_start_time_;  // Set during a write.
   Instant slow_write_time_ = kLongAgo;       // When the last slow write finished.
   bool is_syncing_ = false;
+  uint64_t synced_commit_count_ = 0;
   bool is_pausing_ = false;
   Instant next_commit_time_ = kLongAgo;
   Instant eviction_time_ = kLongAgo;

@@ -1,6 +1,4 @@
 // The spool of a publisher that exited before any node had told it the time.
-#include <gtest/gtest-spi.h>
-
 #include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
@@ -115,10 +113,23 @@ TEST(ProvisionalTime, AnEpochIsSavedAlthoughItsFinalClockCannotBeWrittenToAHungD
   host.node = nullptr;
 }
 
-// An open bug. The spool is the same as that of a host with a right clock that was off for 40 days.
-TEST(ProvisionalTime, IsCorrectedAfterARebootWithARightClock) {
-  const Duration timestamp_error = measure_timestamp_error({1, -kFortyDays}, {2, 0s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timestamp_error, 0s), "timestamp_error");
+// The spool is the same as that of a host with a right clock that was off for 40 days.
+TEST(ProvisionalTime, ThatNoClockCanCorrectIsReportedForAllTimesThatMayBeTheTrueOne) {
+  measure_timestamp_error({1, -kFortyDays}, {2, 0s}, [](TestCluster& cluster, WallTime true_time) {
+    const auto list_times = [&](std::optional<WallTime> from, std::optional<WallTime> to) {
+      ReplayRecord record;
+      cluster.replay(record, {.selection = {TestCluster::kFeed, from, to}, .is_listing_only = true});
+      return record.listing;
+    };
+    EXPECT_TRUE(list_times({}, {}).epochs.at(0).is_time_unconfirmed);
+    EXPECT_EQ(list_times(true_time - 1s, true_time + 1s).unconfirmed_epochs.size(), 1U);
+    EXPECT_TRUE(list_times(true_time + 1min, {}).unconfirmed_epochs.empty());
+  });
+  measure_timestamp_error({1, -kFortyDays}, {1, 0s}, [](TestCluster& cluster, WallTime /*true_time*/) {
+    ReplayRecord record;
+    cluster.replay(record, {.selection = {TestCluster::kFeed}, .is_listing_only = true});
+    EXPECT_TRUE(record.listing.unconfirmed_epochs.empty());
+  });
 }
 
 }  // namespace

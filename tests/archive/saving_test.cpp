@@ -217,22 +217,22 @@ TEST(Saving, ARestartedPublisherSyncsTheSpoolThatItFinds) {
   EXPECT_EQ(cluster.get_saver_status().saved_packets, 100U);
 }
 
-// An open bug: the spool is synced only once saving lags.
 TEST(Saving, APowerLossJustAfterACutKeepsTheInput) {
-  TestCluster cluster;
-  cluster.start_publisher();
-  cluster.publish_for(2s);
-  cluster.is_publisher_cut_off = true;
-  cluster.publish_for(1s);
-  cluster.run_for(100ms);
-  cluster.kill_publisher();
-  cluster.spool->lose_power();
-  cluster.is_publisher_cut_off = false;
-  cluster.start_publisher();
-  cluster.run_for(10s);
-  const uint64_t stored_count = cluster.count_stored_packets(0);
-  EXPECT_GE(stored_count, 400U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 600U), "stored_count");
+  for (const bool reaches_archives : {false, true}) {
+    TestCluster cluster;
+    cluster.start_publisher();
+    cluster.publish_for(2s);
+    cluster.is_publisher_cut_off = !reaches_archives;
+    for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+    cluster.publish_for(1s);
+    cluster.run_for(100ms);
+    cluster.kill_publisher();
+    cluster.spool->lose_power();
+    cluster.is_publisher_cut_off = false;
+    cluster.start_publisher();
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.count_stored_packets(0), 600U);
+  }
 }
 
 // An open bug: for 15 s, the limiter assumes that the backlog has made the live path late.

@@ -1,5 +1,5 @@
 // Input that a spool holds before it is known whether it is to be saved.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "archive/spool.h"
 #include "storage/simulated_disk.h"
@@ -117,13 +117,29 @@ TEST_F(TentativeEpochsTest, StoredClockOffsetsReferToTheClockOfTheKernel) {
   for (const OfferedEpoch& epoch : epochs) EXPECT_EQ(epoch.clock_time, get_wall_time());
 }
 
-// An open bug: clocks that differ by less than ReferenceClock::kTolerance are not corrected.
-TEST_F(TentativeEpochsTest, GrantedInputIsSavedIfTheClockIsSlightlyBehind) {
+// Clocks that differ by less than ReferenceClock::kTolerance are not corrected: the nodes may be the wrong ones.
+TEST_F(TentativeEpochsTest, InputThatOnlyTheNodesTakeForGrantedIsCountedWithAnAlarm) {
   start_spool(get_timestamp(123) + 5s);
   add_tentative_packets(200);
   start_spool(get_timestamp(123) + 5s);
   confirm_clock(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spool_->count_unsaved_packets(), 77), "count_unsaved_packets");
+  const uint64_t spooled_count = spool_->get_discarded_granted_count();
+  // The count starts at a block, which has up to 20 packets.
+  EXPECT_TRUE(spooled_count >= 77 && spooled_count < 97) << spooled_count;
+  publication_->discarded_early_count += 30;
+  run_for(10ms);
+  EXPECT_EQ(spool_->get_discarded_granted_count(), spooled_count + 30);
+  EXPECT_NE(spool_->describe_discarded_input(now_), "");
+}
+
+TEST_F(TentativeEpochsTest, InputBeforeTheGrantByAllClocksRaisesNoAlarm) {
+  for (const Duration clock_error : {0s, 5s}) {
+    start_spool(get_wall_time() + 2s + clock_error);
+    confirm_clock(clock_error);
+    publication_->discarded_early_count += 30;
+    run_for(10ms);
+    EXPECT_EQ(spool_->describe_discarded_input(now_), "");
+  }
 }
 
 TEST_F(TentativeEpochsTest, OnlyTheNextPublisherSavesInputThatWaits) {

@@ -259,6 +259,37 @@ def test_prune_deletes_only_what_is_older_than_the_retention_period(network, rec
     assert "nothing is older" in prune("--yes")
 
 
+def test_a_spool_that_returns_after_a_deletion_is_withheld_until_the_deletion_is_resumed(network, recording):
+    command = ["delete", "--config", network.config_path, "--feed", "feed-0"]
+    for name in network.get_nodes():
+        network.stop_process(name, signal.SIGKILL)
+    times = []
+    for _ in range(3):
+        time.sleep(0.1)
+        times.append(time.time())
+        recording.send_packets(100)
+    time.sleep(0.5)
+    network.stop_process("publisher", signal.SIGKILL)
+    network.start_nodes()
+    result = run_feedrelay(*command, "--from", times[1], "--to", times[2], "--yes", expected_status=4)
+    assert "no recorded end" in result.stderr
+
+    recording.start_publisher()
+    recording.wait_until_saved()
+    kept_bytes = b"".join(recording.payloads[:600] + recording.payloads[700:])
+    events_path = network.directory / "replay.jsonl"
+    assert recording.replay_bytes("--events", events_path, expected_status=4) == kept_bytes
+    assert [(e["first_sequence"], e["last_sequence"]) for e in read_events(events_path, "deletion_pending")] == [
+        (600, 699)
+    ]
+    wait_until(lambda: "deletion_pending" in network.read_log(ARCHIVES[0]), "an archive raises its alarm")
+    run_feedrelay(*command, "--resume", "--release", expected_status=2)
+    assert run_feedrelay(*command, "--resume").stdout.splitlines()[1].split()[4:6] == ["600", "699"]
+    assert run_feedrelay(*command, "--resume", "--yes").stdout.endswith("deleted\n")
+    assert "no packet of feed feed-0 is withheld" in run_feedrelay(*command, "--release", "--yes").stdout
+    assert recording.replay_bytes(expected_status=4) == kept_bytes
+
+
 def test_deleting_needs_the_authority_and_no_archives_key(network, recording):
     command = ["delete", "--config", network.config_path, "--feed", "feed-0", "--last-sequence", 99, "--yes"]
     authority_path = (network.directory / "authority.toml").rename(network.directory / "moved.toml")
