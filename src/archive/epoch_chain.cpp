@@ -55,6 +55,7 @@ class ChainBuilder {
       const bool follows_parent =
           previous != nullptr && node.link->parent == StreamPosition{previous->id, previous->segment.packets.end};
       if (!follows_parent && node.segment.join == EpochJoin::kExact) node.segment.join = EpochJoin::kEstimated;
+      if (node.segment.join == EpochJoin::kExact) node.segment.lag = get_lag(node);
       chain_.segments.push_back(node.segment);
       previous = &node;
     }
@@ -79,6 +80,10 @@ class ChainBuilder {
   Node& get_node(EpochId id) { return nodes_[timeline_.get_rank(id)]; }
   SequenceRange get_times(const Node& node) const {
     return AirTime::make_range(timeline_.get_start_time(node.id), timeline_.get_end_time(node.id));
+  }
+
+  Duration get_lag(const Node& child) const {
+    return child.link->clock_offset + timeline_.get_shift(child.id) - timeline_.get_shift(child.link->parent->epoch);
   }
 
   void define_segment(Node& node) const {
@@ -187,7 +192,7 @@ class ChainBuilder {
       if (child.link->join == EpochJoin::kNewStream) side.relation = StreamRelation::kOther;
       if (child.link->join == EpochJoin::kExact) {
         side.relation = StreamRelation::kSame;
-        side.offset = child.link->clock_offset + timeline_.get_shift(child.id) - timeline_.get_shift(node.id);
+        side.offset = get_lag(child);
       }
       // An ingest accepts the replaced publisher until it hears of the takeover.
       const std::optional<EpochCut>& cut = child.epoch->knowledge.air_time.get_cut();

@@ -13,6 +13,7 @@ struct ChainSegment {
   // On the common axis.
   WallTime start_time;
   WallTime end_time;
+  Duration lag{};  // After an exact join: its time of a payload minus the previous segment's.
 };
 
 // What has been recorded about the stream of a side range, compared with the chain's at that time.

@@ -17,6 +17,7 @@ struct ReplayPart {
   // Of a segment.
   Sequence first_sequence = 0;
   EpochJoin join = EpochJoin::kNewStream;
+  Duration lag{};
   std::optional<SideRange> side;
 };
 

@@ -131,7 +131,9 @@ void ReplayReporter::report_earlier_gaps(Instant now, const Step& step) {
   const Sequence sequence = step.record.sequence;
   for (; !part.side && segment_index_ < step.part_index; ++segment_index_)
     report_missing(now, segment_index_, states_[segment_index_].missing);
-  const SequenceRange times = get_times_until(step.time);
+  // A later copy of the stream continues after a pause in which nothing is missing.
+  const bool is_join = !part.side && sequence == part.first_sequence && !step.follows_cut;
+  const SequenceRange times = get_times_until(step.time - (is_join ? std::max(part.lag, Duration{}) : Duration{}));
   if (is_pause(times) || step.follows_cut || !last_packet_) report_break(now, times);
   const RangeSet& missing = states_[step.part_index].missing;
   if (missing.is_empty() || missing.get_bounds().begin >= sequence || fetcher_.is_unavailable(part.stream, sequence))

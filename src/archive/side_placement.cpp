@@ -218,7 +218,7 @@ class Placer {
     const SideRange& range = input_.range;
     if (range.is_rival || range.relation == StreamRelation::kSame) return kMaxInputLag;
     if (result_.state.has_many_conflicts) return {};
-    const bool is_linked = range.role == EpochRole::kActive || range.next_packet;
+    const bool is_linked = (range.role == EpochRole::kActive || range.next_packet) && !range.fork_epoch;
     return result_.state.has_anchor || (is_linked && range.relation != StreamRelation::kOther) ? kMaxPause : Duration{};
   }
 

@@ -335,6 +335,12 @@ TEST(ReplayAssembler, OfTwoChildrenThatOverlapTheOneWithTheHigherTermIsReturned)
   }
 }
 
+TEST(ReplayAssembler, TheLoserOfAForkContinuesAfterTheWinnersEnd) {
+  std::vector recordings{record_input({"abcd"}), record_input({"VWXYZ", 10ms})};
+  for (TestRecording& recording : recordings) recording.marks.link = {.term = {1, recording.packets[0].timestamp}};
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdYZ other_stream:VWX");
+}
+
 TEST(ReplayAssembler, TwoChildrenThatDoNotOverlapAreBothReturned) {
   std::vector recordings{record_input({"abc"}), record_input({"1234", 5s}), record_input({"WXYZ", 60ms})};
   recordings[0].link_as_root();

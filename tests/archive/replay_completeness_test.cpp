@@ -617,6 +617,32 @@ TEST_F(ReplayCompleteness, ASuccessorThatBeginsWithALateCopyOfThePreviousEndRepe
   expect_replay({kFeed}, true, "0-349");
 }
 
+TEST_F(ReplayCompleteness, TheLagOfALaterCopyAtAnExactJoinIsNoPause) {
+  standby_.start();
+  publish(200);
+  const EpochCut cut = main_.make_cut(standby_, true, 0, 2s);
+  main_.kill();
+  cluster_.run_for(2s);
+  standby_.start_epoch(cut);
+  publish({&standby_}, 200);
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-399");
+}
+
+TEST_F(ReplayCompleteness, AReplayNamesThePacketsThatADeletionWithholds) {
+  publish(200);
+  set_connected(main_, false);
+  publish(400);
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, times_[300], times_[400]}).error);
+  set_connected(main_, true);
+  main_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_FALSE(replay.is_complete());
+  EXPECT_EQ(replay.format_runs(), "0-299 400-599");
+  EXPECT_EQ(replay.withheld, (EpochRanges{{main_.epoch, {{300, 400}}}}));
+  EXPECT_TRUE(replay.gaps.empty());
+}
+
 TEST_F(ReplayCompleteness, AnInputThatIsRewoundAtAHandoverIsReplayedAsItAired) {
   standby_.start();
   publish(200);
