@@ -25,3 +25,5 @@ The archives have the same data in both cases, so status 0 would be wrong in the
 The status is 0 once the old spool has returned, or if `--from` is at most 0.5 s before the first packet.
 
 `ReplacedHostCompleteness.TheTimeBeforeALaterEventIsIncompleteUntilTheReplacedSpoolReturns` runs both cases, and gets 200 more packets in the second.
+
+**Since [the chain](replay-chain.md) replaced the merger.** The timeout of one hour is gone: an epoch is open until its spool or an operator ends it. `ReplayCompleteness.TheTimeAfterAnHourWithoutAnEpochMayStillBeInTheReplacedSpool`.

@@ -14,3 +14,5 @@
 
 **Limit.** A shorter dropout looks like the ordinary spacing of packets. Doubting it would make every replay after a takeover `incomplete` while that host is down.
 Only the absent spool tells it from a pause of the encoder. `AShortDropoutOfTheSuccessorMayStillBeInTheReplacedSpool` is expected to fail.
+
+**Since [the chain](replay-chain.md) replaced the merger.** A dropout of under 0.5 s remains undecidable, and the last event lists the epoch in `open_epochs`. `ReplayCompleteness.AShortDropoutOfTheSuccessorLeavesTheReplacedEpochListedAsOpen`.

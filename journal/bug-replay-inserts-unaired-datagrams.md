@@ -9,3 +9,5 @@
 **Open.** No fix was attempted.
 
 **Test.** `StreamMerger.InsertsNoUnairedDatagramIfThePublishersSwitchEncodersAtDifferentTimes` (expected failure).
+
+**Since [the chain](replay-chain.md) replaced the merger.** Publishers record their encoder switches, and nothing is inserted across one. `ReplayAssembler.InsertsNoUnairedDatagramIfThePublishersSwitchEncodersAtDifferentTimes`.

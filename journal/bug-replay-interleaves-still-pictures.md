@@ -11,3 +11,5 @@ In `compare_payloads`, they outweigh [the conflicts](bug-replay-interleaves-two-
 **Open.** No fix was attempted.
 
 **Test.** `StreamMerger.AnEqualStillPictureDoesNotInterleaveTwoEncoders` (expected failure).
+
+**Since [the chain](replay-chain.md) replaced the merger.** In MPEG-TS only a datagram with a PCR and content is an anchor. `ReplayAssembler.AnEqualStillPictureDoesNotInterleaveTwoEncoders`.

@@ -24,3 +24,5 @@ A payload that both epochs had, but over 250 ms from its expected time, counted 
 **Test.** `StreamMerger.FillsTheHolesOfAnInputThatArrivesInBatches`.
 
 **Limit.** Batches of 0.5 s or more can [repeat packets](bug-replay-repeats-batched-input.md), as they did before the fix.
+
+**Since [the chain](replay-chain.md) replaced the merger.** Adjacent losses of two inputs are ordered by their RTP numbers, or else named with status 4. `ReplayAssembler.FillsHolesIfBothInputsLoseManyDatagramsOfRtp` and `NamesTheLossesOfTwoInputsThatHaveNoRecordedOrder`.

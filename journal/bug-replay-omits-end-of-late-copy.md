@@ -25,3 +25,5 @@ No output is right in every case: a standby whose latency differs by one period 
 Not changed: the merger had matched at another pass there too, and cannot tell whether that omitted one.
 
 **Test.** `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`. Its check of the packet count is expected to fail.
+
+**Since [the chain](replay-chain.md) replaced the merger.** A loop is matched at the pass that is nearest in time, also in a short range, and a fill from it has status 4. `LateCopyCompleteness.DisjointRecordingsOfALoopThatFitAtAnotherPassAreIncomplete`.

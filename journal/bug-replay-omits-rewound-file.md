@@ -18,3 +18,5 @@ then has the same payloads at the same times as a [later copy](bug-replay-across
 
 An earlier independent test (model-run) saw replays lack up to 351 payloads at a handover on an overloaded host. With 30 busy processes on three cores, 5 of 27 handovers lacked some.
 Each hole ended where the successor bound its input port, so no publisher had received those payloads.
+
+**Since [the chain](replay-chain.md) replaced the merger.** Content removes no packet of the chain, so the replay equals what aired. `ReplayCompleteness.AnInputThatIsRewoundAtAHandoverIsReplayedAsItAired`.

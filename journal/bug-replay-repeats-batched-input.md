@@ -9,3 +9,5 @@
 **Open.** No fix was attempted.
 
 **Test.** `StreamMerger.RepeatsNoDatagramOfAnInputThatArrivesInLongBatches` (expected failure).
+
+**Since [the chain](replay-chain.md) replaced the merger.** Anchors do not depend on arrival times. `ReplayAssembler.RepeatsNoDatagramOfAnInputThatArrivesInLongBatches` and `test_replay_overlaps.py`.

@@ -1,4 +1,4 @@
-# Open: replay repeats payloads if a successor is killed during its handover
+# Replay repeats payloads if a successor is killed during its handover
 
 **Found by** the random handovers of the independent check of the venue fixes (model-run).
 
@@ -11,3 +11,5 @@ epochs that do not overlap in time only if both clocks are measured, and this on
 **Not tried.** Dropping that condition could omit saved packets of an epoch with a wrong clock, which is worse than a repetition.
 
 **Test.** `StreamMerger.OmitsTheLaterCopyOfASuccessorThatWasKilledDuringItsHandover` is expected to fail. It models the suspected cause.
+
+**Since [the chain](replay-chain.md) replaced the merger.** An epoch without a link is a side range, and is compared with 30 s of the chain whatever its clock. `ReplayAssembler.OmitsTheLaterCopyOfASuccessorThatWasKilledDuringItsHandover`.

@@ -1,4 +1,4 @@
-# Open: replay repeats payloads after a restart on the same spool with a later copy
+# Replay repeats payloads after a restart on the same spool with a later copy
 
 **Found by** the independent test of the record and restart fixes (model-run).
 
@@ -13,3 +13,5 @@ The new process records 505-571 in an epoch that never airs, while it waits for 
 A fix needs a stored mark that the successor has recognized its input as a copy.
 
 **Test.** `ReplayCompleteness.ARestartOnTheSameSpoolWithALaterCopyRepeatsNoPayload` is expected to fail. It shows the first repetition.
+
+**Since [the chain](replay-chain.md) replaced the merger.** The unaired epoch has no link, so it is a side range, whichever spool it is from. `test_replay_overlaps.py` has it on real processes.

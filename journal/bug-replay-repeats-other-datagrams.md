@@ -24,3 +24,5 @@ It is now cleared at equal heads, if the comparison that follows them spans 0.5 
 
 **Open.** Holes within about 2 s of a split datagram can stay unfilled. The comparison looks that far ahead because a loss can hide the start of other framing.
 `StreamMerger.FillsAHoleShortlyBeforeASplitDatagram` is expected to fail.
+
+**Since [the chain](replay-chain.md) replaced the merger.** Other framing is matched by bytes, a fill ends at the next segment's first bytes, and a datagram across that point is named as `partial`. `ReplayAssembler.FillsAHoleShortlyBeforeASplitDatagram` and `RepeatsNoBytesAtATakeoverWithOtherDatagrams`.

@@ -10,3 +10,5 @@ This is a regression: 0.2.0 was exact in 2 of 2 runs, and the same recordings ga
 **Open.** No fix was attempted.
 
 **Test.** `StreamMerger.RepeatsNoBytesIfOtherFramingResumesInStuffing` (expected failure).
+
+**Since [the chain](replay-chain.md) replaced the merger.** Between aligned packets the bytes are compared, not the datagrams. `ReplayAssembler.RepeatsNoBytesIfOtherFramingResumesInStuffing`.

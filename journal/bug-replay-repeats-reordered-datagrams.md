@@ -1,4 +1,4 @@
-# Open: replay repeats reordered datagrams
+# Replay repeats reordered datagrams
 
 **Symptom.** The inputs of a publisher and its successor swap different datagrams. Replay can repeat one datagram for each swap in their overlap, with status 0.
 If both epochs have aired there, a swap in one input suffices.
@@ -7,4 +7,4 @@ If both epochs have aired there, a swap in one input suffices.
 
 **Not attempted.** Accepting them would omit a table that really recurs.
 
-**Test.** `StreamMerger.RepeatsNoDatagramIfBothInputsReorder` is expected to fail.
+**Since [the chain](replay-chain.md) replaced the merger.** An anchor outside the longest increasing subsequence is a duplicate. `ReplayAssembler.RepeatsNoDatagramIfBothInputsReorder` and `test_replay_overlaps.py`.

@@ -1,4 +1,4 @@
-# Open: replay repeats payloads of a short loop
+# Replay repeats payloads of a short loop
 
 **Symptom.** The input is a loop of 1 s or less, and the two publishers get it 0.2 s or more apart. After a takeover, replay can repeat payloads, with status 0.
 
@@ -7,4 +7,4 @@ Periods between 0.5 and 1 s were not traced.
 
 **Not attempted.** A smaller `kNearRadius` would tolerate less arrival jitter in every stream.
 
-**Test.** `StreamMerger.RepeatsNoPayloadOfAShortLoop` is expected to fail.
+**Since [the chain](replay-chain.md) replaced the merger.** The chain is returned whole, and the exact link aligns the replaced epoch's tail. `ReplayAssembler.RepeatsNoPayloadOfAShortLoop`.
