@@ -17,6 +17,5 @@ They miss 152,000 packets on average, and no longer 262,000.
 
 **Tried.** Going on until half of the queue had gone gave 17 seeds in both rows. But the independent check (model-run) found that a link then stayed at half of its rate behind a shorter queue that it had not caused.
 
-**Test.** `CollapseTest.ASiteDrainsAQueue…`.
-
-**Still open.** The reports that show the queue are as late as its packets, and new links start behind it without measuring it. So the site misses packets for 20 s and more (`expected_failures/site-stays-behind.toml`).
+**Replaced.** With that fix the site still missed packets for 20 s and more: new links started behind the queue, and searches kept it full.
+[Receiver credit](receiver-credit.md) has replaced it. `regressions/site-stays-behind.toml` is the test.

@@ -69,12 +69,12 @@ double SiteSuspensionCheck::sum_leading_mbps(const PlannedSubscription& subscrip
   return mbps;
 }
 
-// Throughout that time.
+// Throughout that time, and for half a delay more: a suspended feed first releases the packets that it holds.
 bool SiteSuspensionCheck::serves_later_feed(const PlannedSubscription& subscription, Duration begin,
                                             Duration end) const {
   return std::ranges::any_of(sites_.at(subscription.site), [&](const SubscriptionOutcome* outcome) {
     return plan_.subscriptions[outcome->index].stream > subscription.stream && outcome->is_active(begin) &&
-           outcome->is_active(end) && !outcome->is_suspended(begin, end);
+           outcome->is_active(end) && !outcome->is_suspended(begin, end + plan_.scenario.delay / 2);
   });
 }
 

@@ -114,9 +114,8 @@ void HostedSubscription::start_subscriber(Instant now) {
                                 .start_time = local_time,
                                 .start_wall_time = start.wall_time + (local_time - start.monotonic_time),
                                 .read_host_clock = [host_clock] { return host_clock; }};
-  SubscriberOptions options{.feed = context_.plan.feeds[planned_.feed].name,
-                            .gateways = context_.setup.gateways[planned_.region],
-                            .release_granularity = kReleaseGranularity};
+  SubscriberOptions options = context_.setup.sites.create_options(index_, context_.setup.gateways[planned_.region]);
+  options.release_granularity = kReleaseGranularity;
   subscriber_.emplace(environment, std::move(options), static_cast<SubscriberListener&>(*this));
   poll_subscriber(start.monotonic_time);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/publication_record.h"
+#include "lab/check/site_budgets.h"
 #include "lab/emulator/shared_links.h"
 
 namespace feedrelay::lab {
@@ -43,6 +44,7 @@ struct LoadSetup {
   std::vector<SocketAddress> local_addresses;                        // By subscription, with port 0.
   bool uses_gro = true;
   size_t descriptor_count = 0;  // That a thread may need, with those that it inherits.
+  SiteBudgets sites{links.plan};
 };
 
 }  // namespace feedrelay::lab

@@ -13,10 +13,9 @@ SubscriberProcess::SubscriberProcess(World& world, size_t subscription_index, st
   add_output(subscription_index);
   const PlannedSubscription& subscription = world.plan.subscriptions[subscription_index];
   const Identity identity = Plan::make_viewer_identity(fmt::format("rights-holder-{}", subscription.rights_holder));
-  subscriber_ = std::make_unique<Subscriber>(
-      world.make_environment(machine_, socket_, identity),
-      SubscriberOptions{.feed = world.plan.feeds[subscription.feed].name, .gateways = std::move(gateways)},
-      static_cast<SubscriberListener&>(*this));
+  subscriber_ = std::make_unique<Subscriber>(world.make_environment(machine_, socket_, identity),
+                                             world.sites.create_options(subscription_index, std::move(gateways)),
+                                             static_cast<SubscriberListener&>(*this));
   socket_.attach_node(*subscriber_);
 }
 

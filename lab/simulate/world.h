@@ -7,6 +7,7 @@
 #include <string>
 
 #include "lab/check/archive_checker.h"
+#include "lab/check/site_budgets.h"
 #include "lab/simulate/cluster.h"
 #include "lab/simulate/processors.h"
 #include "security/authority.h"
@@ -37,6 +38,7 @@ class World {
   std::mutex archive_checker_mutex;  // For calls from shards, apart from those for replayed packets.
   SimulatedCluster cluster;
   Processors processors{plan, cluster};
+  const SiteBudgets sites{plan};
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
 

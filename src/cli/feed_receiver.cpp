@@ -14,13 +14,11 @@ constexpr Duration kGapMemory = 3s;
 
 }  // namespace
 
-FeedReceiver::FeedReceiver(const ClientSetup& setup, const std::string& feed, Duration granularity,
-                           std::unique_ptr<ClientNetwork> network)
-    : feed_(feed),
-      events_(setup.events.add_field("feed", feed)),
+FeedReceiver::FeedReceiver(const ClientSetup& setup, SubscriberOptions options, std::unique_ptr<ClientNetwork> network)
+    : feed_(options.feed),
+      events_(setup.events.add_field("feed", feed_)),
       network_(std::move(network)),
-      subscriber_(network_->create_environment(setup.credentials), {feed, setup.profile.gateways, granularity}, *this) {
-}
+      subscriber_(network_->create_environment(setup.credentials), std::move(options), *this) {}
 
 void FeedReceiver::add_output(size_t index, std::unique_ptr<Output> output, std::string log_prefix) {
   Destination& destination =

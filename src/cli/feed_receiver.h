@@ -29,8 +29,7 @@ struct FeedSample {
 // Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed.
 class FeedReceiver final : private SubscriberListener {
  public:
-  FeedReceiver(const ClientSetup& setup, const std::string& feed, Duration granularity,
-               std::unique_ptr<ClientNetwork> network);
+  FeedReceiver(const ClientSetup& setup, SubscriberOptions options, std::unique_ptr<ClientNetwork> network);
 
   // Both precede start. `index` is that of the --output option.
   void add_output(size_t index, std::unique_ptr<Output> output, std::string log_prefix);

@@ -176,6 +176,7 @@ ExitStatus run_subscribe(const SubscribeArguments& arguments) {
         {fmt::format("{} names no gateways, so it cannot subscribe; it is not a rights-holder's profile",
                      arguments.profile_path)});
   }
+  const auto site = arguments.feeds.size() > 1 ? std::make_shared<SiteBudget>() : nullptr;
   Receivers receivers;
   for (size_t index = 0; index < urls->size(); ++index) {
     const std::string& feed = arguments.feeds.size() > 1 ? arguments.feeds[index] : setup->feed;
@@ -184,7 +185,9 @@ ExitStatus run_subscribe(const SubscribeArguments& arguments) {
     if (!receivers.contains(feed)) {
       Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(setup->interfaces);
       if (!network) return report_failure(ExitStatus::kFailure, network.error());
-      receivers.try_emplace(feed, *setup, feed, from_milliseconds(arguments.granularity_ms), std::move(*network));
+      SubscriberOptions options{feed, setup->profile.gateways, from_milliseconds(arguments.granularity_ms), site,
+                                index};
+      receivers.try_emplace(feed, *setup, std::move(options), std::move(*network));
     }
     receivers.at(feed).add_output(index, std::move(*output),
                                   urls->size() > 1 ? fmt::format("feed \"{}\", output {}: ", feed, index) : "");

@@ -32,6 +32,7 @@ class DeliveryCheck {
     repair_time_ = now - watch_start_;
   }
 
+  Duration get_backlog() const { return backlog_; }
   Duration get_deficit() const { return deficit_; }
   // True if the link has fallen behind the feed's rate by `max_deficit`, or has not filled a hole in `repair_timeout`.
   bool is_failing(Duration max_deficit, Duration repair_timeout) const {

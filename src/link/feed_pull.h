@@ -44,6 +44,9 @@ class FeedPull {
   bool set_offer(Instant send_time, const Offer& offer);
   // True while the upstream is catching up.
   bool has_backlog() const;
+  // The playing time of the packets that the upstream holds and this end lacks, apart from those that are on their way
+  // without a queue. 0 unless the pull is live.
+  Duration get_lag() const { return is_live() ? check_.get_backlog() : 0s; }
   Instant get_start_time() const { return start_time_; }
   // True if the pull is live, and the link does not deliver what its upstream holds, or its progress messages.
   // `active_time` is as in LinkContext.

@@ -10,7 +10,7 @@
 namespace feedrelay {
 namespace {
 
-constexpr size_t kReportHeaderBytes = 96;
+constexpr size_t kReportHeaderBytes = 128;
 constexpr size_t kMaxKnownEpochs = 4096;
 constexpr Duration kLoadWindow = 200ms;
 // Covers the variation of the rate between windows.
@@ -69,6 +69,15 @@ void LinkReceiver::restart_timeouts(Instant now) {
 void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
   delay_ = delay;
   idle_interval_ = idle_interval;
+}
+
+void LinkReceiver::set_receiver_limited(Instant now, bool is_limited) {
+  if (is_limited) receiver_limit_time_ = now;
+  is_receiver_limited_ = now - receiver_limit_time_ < get_failure_timeout(delay_);
+  if (!is_receiver_limited_) return;
+  loss_check_ = {};
+  delivery_failure_time_ = kLongAgo;
+  for (InboundPath& path : paths_) path.loss_history = 0;
 }
 
 FeedPull* LinkReceiver::find_pull(const std::string& feed) {
@@ -144,9 +153,10 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .condition = condition_,
           .train = train,
           .is_silent = is_silent,
-          .is_failing =
-              is_silent || is_slow || is_lossy ||
-              (pull != nullptr && pull->is_failing(get_input_time(now), active_time_, round_trip, progress_interval_)),
+          .is_failing = is_silent || (!is_receiver_limited_ &&
+                                      (is_slow || is_lossy ||
+                                       (pull != nullptr && pull->is_failing(get_input_time(now), active_time_,
+                                                                            round_trip, progress_interval_)))),
           .has_failed = now - delivery_failure_time_ < delay_,
           .is_suspect = has_small_mtu() || (!is_narrow() && now - loss_check_.get_lossy_time() < 3 * delay_) ||
                         (is_held_down && damper_.get_penalty(now) > kFlappingFailureCount),
@@ -155,6 +165,12 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .is_held_down = is_held_down,
           .has_spare_capacity = !is_narrow() && train_.has_spare_capacity(feed.get_wire_rate()),
           .has_backlog = pull != nullptr && pull->has_backlog()};
+}
+
+Duration LinkReceiver::get_lag() const {
+  Duration lag{};
+  for (const FeedPull& pull : pulls_) lag = std::max(lag, pull.get_lag());
+  return lag;
 }
 
 // True if the upstream need not send more than its idle probes: it has no live pull, and has slowed down after it has
@@ -332,9 +348,11 @@ size_t LinkReceiver::insert_packets(Instant now, Feed& feed, std::span<const Pac
 void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgress& progress) {
   InboundPath& path = paths_[path_index];
   const uint64_t sent_count = progress.sent_count - path.counts.sent_count;
+  const Instant previous_input_time = std::exchange(path.input_time, get_input_time(now));
+  const bool has_overflowed = network_ != nullptr && network_->get_drop_time() >= previous_input_time;
   // An upstream that catches up overflows a narrow link, which is no fault of the link.
   const bool has_room = !is_narrow() && train_.get_result_time() != kLongAgo && train_.has_spare_capacity(demand_);
-  if (path.last_progress && (has_room || std::ranges::none_of(pulls_, &FeedPull::has_backlog))) {
+  if (path.last_progress && !has_overflowed && (has_room || std::ranges::none_of(pulls_, &FeedPull::has_backlog))) {
     const uint64_t arrived_count = path.counts.received_count - path.echoed_counts.received_count;
     const uint64_t received_count = sent_count - path.reorder_filter.count_lost_packets(now, sent_count, arrived_count);
     // The upstream avoids a bad path, so its probes say nothing about the link.
@@ -347,6 +365,10 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   // Reported as loss, a single interruption would lower the sender's rate just when it has to catch up.
   if (path.last_progress && path.interruption_time > path.last_progress->receive_time)
     path.counts.received_count = path.echoed_counts.received_count + sent_count;
+  if (has_overflowed) {
+    path.counts.dropped_count +=
+        sent_count - std::min(sent_count, path.counts.received_count - path.echoed_counts.received_count);
+  }
   const Duration drift = path.last_progress ? (now - path.last_progress->receive_time) / 1000 : 0s;
   path.last_progress = Echo{progress.send_time, now};
   path.settle_time = progress.settle_time;
@@ -378,6 +400,13 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   min_round_trip_ = std::min(min_round_trip_, sample);
 }
 
+// A relay's socket also queues handshakes and reports, which less media would not shorten. It sheds load instead.
+void LinkReceiver::issue_credit(Instant now, InboundPath& path, const LinkProgress& progress) {
+  const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_ ? network_->get_receive_wait() : 0s;
+  const Duration queue_delay = std::max<Duration>(path.queue_delay - relay_wait, 0s);
+  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), max_rate_});
+}
+
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
   auto progress = decode_message<LinkProgress>(message);
   if (!progress || !is_possible_progress(now, *progress)) return false;
@@ -390,6 +419,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
   const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
   measure_path(now, path_index, *progress);
+  if (is_first_part) issue_credit(now, path, *progress);
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, kMaxProgressInterval);
   has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
   has_news_ |= std::exchange(has_gateway_shortage_, progress->has_gateway_shortage) != progress->has_gateway_shortage;
@@ -425,7 +455,8 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   if (pulls_.size() == 1 && paths_.size() == 1 && requests.size() == 1 && requests.front().mode != PullMode::kNone &&
       pulls_.front().is_answered() && keepalive_time_ != kLongAgo)
     keepalive_time_ = now;
-  const bool needs_echo = (progress->requests_report || is_unechoed) && is_first_part;
+  const bool needs_echo =
+      (progress->requests_report || is_unechoed || path.credit_issuer.get_credit()) && is_first_part;
   if (!requests.empty() || is_renewing || needs_echo) send_report(now, path_index, std::move(requests));
   // The upstream probes only the paths that it has heard a report on, and at the address that the report came from.
   for (size_t index = 0; is_renewing && index < paths_.size(); ++index) {
@@ -474,8 +505,22 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   std::optional<FeedRequest> request = pull->apply_progress(now, progress, is_renewing, get_pull_context());
   const bool is_failing = pull->is_failing(now, active_time_, round_trip_, progress_interval_);
   has_news_ |= is_failing != was_failing;
-  if (is_failing) delivery_failure_time_ = now;
+  if (is_failing && !is_receiver_limited_) delivery_failure_time_ = now;
   return request;
+}
+
+double LinkReceiver::get_loss() const {
+  double loss = 1;
+  for (const InboundPath& path : paths_) loss = std::min(loss, path.status.loss_fraction);
+  return loss;
+}
+
+Duration LinkReceiver::get_inbound_queue_delay() const {
+  Duration queue_delay = Duration::max();
+  for (const InboundPath& path : paths_) {
+    if (path.last_progress) queue_delay = std::min(queue_delay, path.queue_delay);
+  }
+  return queue_delay != Duration::max() ? queue_delay : 0s;
 }
 
 FeedPull::LinkContext LinkReceiver::get_pull_context() const {
@@ -506,7 +551,8 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .echo = path.last_progress,
                     .counts = path.echoed_counts,
                     .settle_time = path.settle_time,
-                    .idle_interval = get_requested_interval(now)};
+                    .idle_interval = get_requested_interval(now),
+                    .credit = path.credit_issuer.get_credit()};
   for (const FeedPull& pull : pulls_) {
     if (!pull.is_live()) report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
   }

@@ -12,6 +12,7 @@
 #include "connection/connection.h"
 #include "feed/feed.h"
 #include "link/clock_estimator.h"
+#include "link/credit.h"
 #include "link/feed_pull.h"
 #include "link/flap_damper.h"
 #include "link/link_status.h"
@@ -42,6 +43,11 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
   // neither asks for frequent probes nor repeats its reports quickly.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // While `is_limited`, and for a failure timeout afterwards, this end takes less than its feeds need. Their lag and
+  // their loss then do not count against the link.
+  void set_receiver_limited(Instant now, bool is_limited);
+  // Limits the credit of each path.
+  void set_max_rate(DataRate rate) { max_rate_ = rate; }
   // How many pulls have begun, changed or ended since the last call.
   size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
 
@@ -85,6 +91,12 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Instant get_last_heard_time() const { return last_heard_time_; }
   // How far the round trip exceeds the shortest one on this connection.
   Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
+  // The longest time by which a live pull is behind what the upstream holds.
+  Duration get_lag() const;
+  // As the upstream has measured it, on the path where it is lowest.
+  double get_loss() const;
+  // Towards this end, on the path where it is shortest.
+  Duration get_inbound_queue_delay() const;
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
   Instant get_lossy_time() const { return loss_check_.get_lossy_time(); }
   LinkCondition get_condition() const { return condition_; }
@@ -106,7 +118,9 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     Duration min_inbound_transit = Duration::max();
     uint16_t loss_history = 0;  // One bit per progress message.
     ReorderFilter reorder_filter;
-    Duration queue_delay{};  // Of the last progress message.
+    Duration queue_delay{};       // Of the last progress message.
+    Instant input_time = kNever;  // When that message reached the socket, or earlier.
+    CreditIssuer credit_issuer;
     Instant media_time = kLongAgo;
     PathStatus status;
   };
@@ -121,6 +135,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   InboundPath& record_arrival(Instant now, size_t path_index);
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
+  void issue_credit(Instant now, InboundPath& path, const LinkProgress& progress);
   size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
                                             bool is_renewing);
@@ -160,6 +175,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   bool is_in_large_mesh_ = false;
   bool has_gateway_shortage_ = false;
   bool is_throttled_ = false;
+  bool is_receiver_limited_ = false;
   bool has_news_ = false;
   size_t pull_change_count_ = 0;
   uint32_t pull_count_ = 0;
@@ -167,9 +183,11 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration active_time_{};
   uint64_t media_bytes_ = 0;
   DataRate demand_;  // Of the live pulls.
+  DataRate max_rate_ = kUnlimitedRate;
   Instant narrow_time_ = kLongAgo;
   Instant overload_time_ = kLongAgo;  // When the upstream last reported kOverloaded.
   Instant delivery_failure_time_ = kLongAgo;
+  Instant receiver_limit_time_ = kLongAgo;
 
   Instant load_window_start_ = kLongAgo;
   uint64_t load_window_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/error.h"
 #include "link/timing.h"
 
 namespace feedrelay {
@@ -27,8 +28,6 @@ constexpr double kLongestBurstPackets = 60;
 constexpr double kMinExpectedLossCount = 6;
 // A capacity of this multiple of the demand is enough for any catch-up.
 constexpr double kRecoveredFactor = 2.6;
-
-constexpr Duration kMinExcessiveQueueDelay = 1s;
 
 // The path is left for any better one.
 constexpr double kUnhealthyLoss = 0.16;
@@ -59,6 +58,8 @@ void Path::stamp_progress(Instant now, LinkProgress& progress) {
   progress.send_time = now;
   progress.echo = last_report_;
   progress.sent_count = ++sent_count_;
+  progress.sent_bytes = media_bytes_;
+  progress.requests_report |= credit_.is_limited(now);
   progress.path_state = static_cast<uint8_t>(state_);
   progress.loss_permille = static_cast<uint16_t>(1000 * get_loss());
   if (progress.is_padded) {
@@ -68,6 +69,7 @@ void Path::stamp_progress(Instant now, LinkProgress& progress) {
 }
 
 void Path::record_media(Instant now, size_t packet_count, size_t wire_bytes) {
+  FEEDRELAY_CHECK(static_cast<double>(wire_bytes) <= get_credit_bytes(now));
   sent_count_ += packet_count;
   media_bytes_ += wire_bytes;
   last_media_time_ = now;
@@ -77,6 +79,7 @@ void Path::record_media(Instant now, size_t packet_count, size_t wire_bytes) {
 void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad& load) {
   if (last_report_ && report.send_time < last_report_->send_time) return;
   last_report_ = Echo{report.send_time, now};
+  credit_.set_credit(report.credit, now + load.margin / 4);
   if (!report.echo || report.echo->send_time > now || report.counts.sent_count > sent_count_) return;
   if (last_echo_ && report.echo->send_time <= last_echo_->send_time) return;
   measure_delay(now, report);
@@ -121,7 +124,8 @@ void Path::measure_delivery(const LinkReport& report, const LinkLoad& load) {
   const bool follows_outage = !last_echo_ || state_ == PathState::kDown || elapsed > get_probe_timeout(load) + 300ms;
   if (!follows_outage) {
     const auto sent = static_cast<double>(report.counts.sent_count - last_counts_.sent_count);
-    const double lost = sent - static_cast<double>(report.counts.received_count - last_counts_.received_count);
+    const double lost = sent - static_cast<double>(report.counts.received_count - last_counts_.received_count) -
+                        static_cast<double>(report.counts.dropped_count - last_counts_.dropped_count);
     const bool was_paced = has_overflowed() && last_echo_->send_time >= overflow_start_;
     const Duration latest_queue_delay = get_queue_delay() + (receive_time - report.echo->send_time - transit_);
     const bool has_queue = std::max(get_queue_delay(), latest_queue_delay) > kShortQueueDelay;
@@ -179,8 +183,6 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   lossy_since_ = is_recently_lossy() ? std::min(lossy_since_, now) : kNever;
   has_lasting_loss_ =
       has_overflowed() && (has_lasting_loss_ || now - lossy_since_ > round_trip_ + kRecentLossWindow * 3 / 2);
-  // A clock that has jumped shows a queue too, but no long round trip.
-  has_excessive_queue_ = std::min(queue_delay, round_trip_) > std::max(load.margin, kMinExcessiveQueueDelay);
   if (has_full_queue || queue_delay > kCongestionQueueDelay) {
     capacity_ = delivery_rate_ * (queue_delay > get_unhealthy_queue_delay(load) ? 0.85 : 1.08);
     capacity_change_time_ = now;

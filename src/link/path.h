@@ -6,6 +6,7 @@
 
 #include "base/token_bucket.h"
 #include "link/burst_probe.h"
+#include "link/credit.h"
 #include "link/flap_damper.h"
 #include "link/link_status.h"
 #include "link/loss_burst_estimator.h"
@@ -73,8 +74,10 @@ class Path {
   bool is_nearly_lossless() const { return recent_loss_.get_fraction() < 0.005; }
   // After an overflow: a burst that takes the path this long is expected to fit its queue.
   Duration get_safe_burst_duration() const { return has_lasting_loss_ ? 0s : peak_queue_delay_ / 2; }
-  // True while its queue makes every packet late.
-  bool has_excessive_queue() const { return has_excessive_queue_; }
+  // See CreditAccount.
+  double get_credit_bytes(Instant now) const { return credit_.get_balance(now, media_bytes_); }
+  bool has_limited_credit(Instant now) const { return credit_.is_limited(now); }
+  Instant get_credit_time(Instant now) const { return credit_.get_ready_time(now, media_bytes_); }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;
   bool is_padding_due(Instant now, Duration min_interval) const;
@@ -114,6 +117,7 @@ class Path {
   uint64_t sent_count_ = 0;
   uint64_t media_bytes_ = 0;
   Instant last_media_time_ = kLongAgo;
+  CreditAccount credit_;
   PathCounts last_counts_;
   LossWindow recent_loss_;
   LossWindow long_loss_;
@@ -133,7 +137,6 @@ class Path {
   Instant overflow_end_ = kLongAgo;
   Duration peak_queue_delay_{};
   Instant lossy_since_ = kNever;
-  bool has_excessive_queue_ = false;
   bool has_lasting_loss_ = false;  // Since the overflow began. The peak delay was then jitter, and no queue.
 };
 

@@ -7,10 +7,9 @@
 namespace feedrelay {
 namespace {
 
-// The rate, as a multiple of the demand, that a link may always use: enough for the repairs of a healthy path and for
-// slow catch-up. Below it, even damaged paths take load.
+// The rate, as a multiple of the demand, that a link may use whenever it has credit: enough for the repairs of a
+// healthy path and for slow catch-up. Below it, even damaged paths take load.
 constexpr double kMinimumRateFactor = 1.15;
-constexpr double kDrainingRateFactor = 0.5;
 // Healthy paths take load until together they offer this multiple.
 constexpr double kComfortableRateFactor = 2.2;
 // A path that has not carried the demand yet gets this multiple of it, less what the slower paths are known to carry,
@@ -140,11 +139,6 @@ void PathSet::assign_rates(const LinkLoad& load, BondingMode bonding) {
   is_narrow_ = shared_rate < (load.demand + other_demand_) * kComfortableRateFactor;
   has_configured_capacity_ = shared_rate >= load.demand + other_demand_;
   is_degraded_ = total_capacity < load.demand || !has_configured_capacity_ || get_tier(get_best_path().get_state()) > 1;
-  // At the minimum, the links of a site would keep that queue, and deliver nothing in time.
-  if (ranking_.size() == 1 && get_best_path().has_excessive_queue() && load.demand > DataRate{}) {
-    rates_[ranking_.front()] = std::min(get_rate_limit(ranking_.front()), load.demand * kDrainingRateFactor);
-    return;
-  }
   // Raises the estimated capacities towards the minimum. A path at its configured limit leaves the rest to the others.
   for (size_t round = 0; round < active_count_ && total < minimum; ++round) {
     DataRate adjustable;
@@ -185,8 +179,14 @@ std::optional<uint8_t> PathSet::choose_path(Instant now, Instant& ready_time, bo
   ready_time = kNever;
   for (size_t rank = 0; rank < active_count_; ++rank) {
     const uint8_t index = ranking_[rank];
-    if (has_capacity(now, index, has_backlog)) return index;
-    ready_time = std::min(ready_time, paths_[index].bucket.get_ready_time());
+    const Path& path = paths_[index];
+    const Instant credit_time = path.get_credit_time(now);
+    if (has_capacity(now, index, has_backlog) && credit_time <= now) {
+      credit_packet_count_ =
+          static_cast<size_t>(std::min<double>(path.get_credit_bytes(now) / kMaxMediaBytes, kMaxBurstPackets));
+      return index;
+    }
+    ready_time = std::min(ready_time, std::max(path.bucket.get_ready_time(), credit_time));
   }
   return std::nullopt;
 }
@@ -206,7 +206,10 @@ size_t PathSet::get_batch_limit(uint8_t index) const {
   double packet_count = rate.get_bytes(duration) / kFullPacketBytes;
   if (has_congested_last_mile_)
     packet_count = std::min(packet_count, rates_[index].get_bytes(kLongestCongestedBatch) / kFullPacketBytes + 4);
-  return static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
+  const auto limit = static_cast<size_t>(std::clamp<double>(packet_count, kMinBatchPackets, kMaxBatchPackets));
+  // The caller may exceed kMaxBatchPackets with a burst.
+  return credit_packet_count_ < kMaxBurstPackets ? std::min({limit, credit_packet_count_, kMaxBatchPackets - 1})
+                                                 : limit;
 }
 
 Duration PathSet::get_settle_time(Instant now, uint8_t index, const LinkLoad& load) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "connection/batch_sizes.h"
 #include "connection/connection.h"
 #include "link/bonding_mode.h"
 #include "link/path.h"
@@ -92,6 +93,7 @@ class PathSet {
   size_t active_count_ = 1;  // The first paths of ranking_ carry the load.
   Duration max_lateness_{};  // That a sender with a backlog may make up for.
   Duration lateness_{};
+  size_t credit_packet_count_ = kMaxBurstPackets;  // Of the path that choose_path has returned last.
   bool has_congested_last_mile_ = false;
   DataRate pacing_rate_ = kUnlimitedRate;
   bool spaces_batches_ = false;

@@ -134,7 +134,8 @@ PathList RedundancySender::send_on_other_paths(Instant now, const Transmission& 
   if (later_rounds >= kAmpleRounds && transmission.time_left < load_.slack * 15 / 16 && !paths_.can_carry_copies())
     return used_paths;
   for (const uint8_t index : paths_.get_ranking()) {
-    if (index == transmission.path_index || used_paths.size() == path_count || !paths_.has_capacity(now, index))
+    if (index == transmission.path_index || used_paths.size() == path_count ||
+        paths_.get_path(index).has_limited_credit(now) || !paths_.has_capacity(now, index))
       continue;
     send_(now, index, transmission.packets);
     used_paths.push_back(index);
@@ -234,7 +235,7 @@ void RedundancySender::close_block(Instant now, const OpenBlock& block) {
 
 void RedundancySender::send_within_budget(Instant now, const DelayedSend& send) {
   // The paths may have turned out to be constrained since `send` was scheduled.
-  if (paths_.is_constrained() && !send.is_small) return;
+  if ((paths_.is_constrained() && !send.is_small) || paths_.get_path(send.path_index).has_limited_credit(now)) return;
   // On a narrow path, redundancy must not displace the packets that are waiting.
   if (paths_.is_slow_to_catch_up() && !paths_.has_capacity(now, send.path_index)) return;
   DataRate rate = load_.demand * (load_.slack < kShortSlack ? kShortDelayBudgetFactor : kBudgetFactor);

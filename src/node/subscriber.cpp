@@ -11,6 +11,7 @@
 #include "feed/release_buffer.h"
 #include "link/link_receiver.h"
 #include "link/timing.h"
+#include "node/demand_meter.h"
 #include "node/dial_options.h"
 #include "routing/range_scheduler.h"
 
@@ -55,7 +56,9 @@ class Subscriber::State final : public SubscriberHost {
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
         scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
-        selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {}
+        selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
+    if (options.site) site_.emplace(std::move(options.site), options.rank);
+  }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     endpoint_->receive(now, route, datagrams);
@@ -170,7 +173,9 @@ class Subscriber::State final : public SubscriberHost {
     }
     void on_media(Instant now, size_t path_index, std::span<const Packet* const> packets) override {
       prefetch_object(*this);
-      link->receive_media(now, path_index, packets);
+      const size_t new_count = link->receive_media(now, path_index, packets);
+      if (state.site_ && new_count > 0)
+        state.site_->add_received_bytes(sum_wire_sizes(packets) * new_count / packets.size());
     }
     MediaFilter* find_media_filter() override { return link ? &*link : nullptr; }
     void on_closed(Instant now, CloseReason reason) override {
@@ -287,7 +292,7 @@ class Subscriber::State final : public SubscriberHost {
   Duration get_margin(Instant now) const override { return feed_.get_first_missing_slot(now) - now; }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
-  bool needs_candidates() const override { return scheduler_.needs_candidates(); }
+  bool needs_candidates() const override { return scheduler_.needs_candidates() && !keeps_source_; }
 
   void report_verdict(Instant now, const Verdict& verdict) override {
     // The selector then disconnects the edges.
@@ -336,7 +341,8 @@ class Subscriber::State final : public SubscriberHost {
     }
     feed_.expire(now - kLateRepairTimeout);
     const bool is_paused = selector_->is_paused();
-    scheduler_.set_share({.may_search = !is_paused});
+    const SiteBudget::Decision site = update_site(now);
+    scheduler_.set_share({.has_room = !site.is_site_short, .may_search = !is_paused});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
     const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
@@ -345,6 +351,8 @@ class Subscriber::State final : public SubscriberHost {
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_throttled(is_paused);
+      peer->link->set_receiver_limited(now, site.keeps_source);
+      peer->link->set_max_rate(site.max_rate);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
       if (!is_paused) peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
@@ -403,6 +411,39 @@ class Subscriber::State final : public SubscriberHost {
     selector_->review_edges(now);
   }
 
+  SiteBudget::Decision update_site(Instant now) {
+    if (!site_) return {};
+    demand_meter_.update(feed_);
+    SiteBudget::Usage usage;
+    if (acceptance_time_ && !is_refused_ && selector_->get_suspension_reason().empty() && shortage_ == Shortage::kNone)
+      usage.demand = demand_meter_.get_rate(feed_);
+    std::optional<Duration> spare_queue_delay;
+    for (const auto& peer : peers_) {
+      if (!peer->link || !peer->link->is_confirmed()) continue;
+      if (scheduler_.get_current_source() != &*peer->link) {
+        spare_queue_delay = std::min(spare_queue_delay.value_or(1h), peer->link->get_inbound_queue_delay());
+        continue;
+      }
+      usage.source = hash_text(peer->link->get_peer_name());
+      usage.loss = peer->link->get_loss();
+      usage.queue_delay = peer->link->get_inbound_queue_delay();
+      // The backlog of an edge that is overloaded or cut off is not the site's.
+      if (peer->link->get_condition() != LinkCondition::kOverloaded &&
+          peer->link->get_input_time(now) - peer->link->get_last_heard_time() < get_delay() / 2)
+        usage.lag = std::max(peer->link->get_lag(), usage.queue_delay);
+    }
+    usage.common_queue_delay = std::min(usage.queue_delay, spare_queue_delay.value_or(0s));
+    Instant newest_slot = feed_.demand.first_slot;
+    if (const Epoch* epoch = feed_.find_newest_epoch(); epoch != nullptr && !epoch->get_ring().is_empty())
+      newest_slot =
+          std::max(newest_slot, epoch->get_slot(*epoch->get_ring().find(epoch->get_ring().get_span().end - 1)));
+    usage.margin = std::min(newest_slot - now, get_margin(now) + get_delay() / 8);
+    site_->update(now, usage, get_delay());
+    return site_->get_decision();
+  }
+
+  bool is_suspended_by_site() const { return site_ && site_->get_decision().is_suspended; }
+
   Duration get_join_margin() const { return std::min(kJoinMargin, get_delay() + kRouteSetupTime); }
 
   // Why a gateway or an ingest sheds the feed. An edge that has yet to answer does not contradict the previous one.
@@ -416,7 +457,7 @@ class Subscriber::State final : public SubscriberHost {
   // Returns the next deadline.
   Instant update_suspension(Instant now) {
     const Shortage shortage = get_upstream_shortage(now);
-    std::string_view reason = selector_->get_suspension_reason();
+    std::string_view reason = is_suspended_by_site() ? kReceiverSaturated : selector_->get_suspension_reason();
     if (!reason.empty() || shortage != Shortage::kNone) is_feed_shed_ = reason.empty();
     if (reason.empty()) reason = get_reason_name(to_denial(shortage));
     if (reason.empty()) {
@@ -455,6 +496,18 @@ class Subscriber::State final : public SubscriberHost {
     std::erase_if(candidates_, [source](const auto& candidate) { return candidate.source == source; });
   }
 
+  // An edge that is down, draining or overloaded is left all the same.
+  void keep_source_in_shortage(Instant now) {
+    const auto current = std::ranges::find(candidates_, scheduler_.get_current_source(), &SourceCandidate::source);
+    keeps_source_ = site_ && site_->get_decision().keeps_source && current != candidates_.end();
+    if (!keeps_source_) return;
+    const SourceState state = current->source->get_state(now, feed_);
+    keeps_source_ = !state.is_down && state.condition <= LinkCondition::kDegraded &&
+                    (state.offer == nullptr || state.offer->get_chain_penalty() < kFailedPenalty ||
+                     state.offer->get_chain_penalty() == Offer::kUntested);
+    if (keeps_source_) candidates_ = {*current};
+  }
+
   void update_pulls(Instant now, bool is_late) {
     candidates_.clear();
     for (const PeerId id : selector_->get_edges()) {
@@ -463,10 +516,11 @@ class Subscriber::State final : public SubscriberHost {
     }
     if (!acceptance_time_ && candidates_.empty()) return;
     remove_left_edge(now);
+    keep_source_in_shortage(now);
 
     if (!acceptance_time_) acceptance_time_ = now;
     feed_.demand.first_slot = std::max(*acceptance_time_ + get_join_margin(), suspension_.get_first_slot());
-    if (suspension_.is_active() && !is_feed_shed_) {
+    if ((suspension_.is_active() && !is_feed_shed_) || is_suspended_by_site()) {
       scheduler_.stop(now);
     } else {
       scheduler_.update(now, candidates_, is_late || awaits_load_shedding(now));
@@ -494,6 +548,8 @@ class Subscriber::State final : public SubscriberHost {
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
   RangeScheduler scheduler_;
+  DemandMeter demand_meter_;
+  std::optional<SiteBudget::Member> site_;
   std::optional<Endpoint> endpoint_;  // Never empty.
   std::vector<std::unique_ptr<Peer>> peers_;
   uint64_t last_peer_id_ = 0;
@@ -510,6 +566,7 @@ class Subscriber::State final : public SubscriberHost {
   bool has_reachable_edge_ = true;  // At delivery_time_.
   Shortage shortage_ = Shortage::kNone;
   bool is_feed_shed_ = false;  // The last reason for a suspension was shortage_, and not the edge's own.
+  bool keeps_source_ = false;
   bool is_closed_ = false;
   bool is_refused_ = false;  // The final report is sent, so nothing more may be released.
   std::unique_ptr<EdgeSelector> selector_;

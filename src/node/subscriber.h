@@ -8,6 +8,7 @@
 #include "admission/verdict.h"
 #include "connection/environment.h"
 #include "node/delivery_reporter.h"
+#include "node/site_budget.h"
 #include "node/status.h"
 #include "routing/network_config.h"
 
@@ -27,6 +28,9 @@ struct SubscriberOptions {
   // Packets whose slots lie within this interval are released together, at most this much early. A host that serves
   // thousands of subscriptions raises it to save calls.
   Duration release_granularity = 200us;
+  // Shared by the feeds behind one access link. A shortage there suspends those with the highest `rank` first.
+  std::shared_ptr<SiteBudget> site;
+  size_t rank = 0;
 };
 
 // Callbacks run inside receive and poll. They must not destroy the subscriber.

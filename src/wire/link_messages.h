@@ -252,6 +252,7 @@ struct LinkProgress {
   Instant send_time;
   std::optional<Echo> echo;
   uint64_t sent_count = 0;  // Media packets and LinkProgress messages sent on this path, this one included.
+  uint64_t sent_bytes = 0;  // Of those media packets, with all headers.
   Duration settle_time{};   // Whatever was sent this long before send_time, on any path, should have arrived.
   Duration interval{};      // Until the next LinkProgress.
   LinkCondition condition = LinkCondition::kGood;
@@ -272,7 +273,7 @@ struct LinkProgress {
     visit(send_time, echo, sent_count, settle_time, interval, condition, path_state, loss_permille, is_padded,
           requests_report);
     visit_flags(visit, is_narrow, has_gateway_shortage);
-    visit(train_id, is_train, entries);
+    visit(sent_bytes, train_id, is_train, entries);
   }
 };
 
@@ -318,10 +319,24 @@ struct PathCounts {
   uint64_t received_count = 0;
   uint64_t received_bytes = 0;
   uint64_t padded_count = 0;
+  uint64_t dropped_count = 0;  // Missing while the receiver's own socket overflowed. It is no loss of the path.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(sent_count, received_count, received_bytes, padded_count);
+    visit(sent_count, received_count, received_bytes, padded_count, dropped_count);
+  }
+};
+
+// A batch may leave on the path only while its LinkProgress::sent_bytes are at most `bytes` plus what `rate` has added
+// since `start_time`, which is on the sender's clock.
+struct Credit {
+  uint64_t bytes = 0;
+  Instant start_time;
+  DataRate rate;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(bytes, start_time, rate);
   }
 };
 
@@ -345,10 +360,11 @@ struct LinkReport {
   Duration idle_interval{};  // How often the receiver expects LinkProgress while it pulls nothing.
   std::vector<FeedRequest> entries;
   TrainRequest train;
+  std::optional<Credit> credit;  // nullopt is unlimited.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(send_time, echo, counts, settle_time, idle_interval, entries, train);
+    visit(send_time, echo, counts, settle_time, idle_interval, entries, train, credit);
   }
 };
 

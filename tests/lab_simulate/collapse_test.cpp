@@ -1,6 +1,4 @@
 // Lateness and silence raise a tier's work by a bounded factor, and the excess ends with its cause.
-#include <numeric>
-
 #include "lab/simulate/world.h"
 #include "tests/lab_simulate/test_simulation.h"
 
@@ -131,16 +129,6 @@ TEST(CollapseTest, LargerBatchesOfSlowFeedsMakeUpForHalfOfTheCpuTime) {
   const Report report = edges.finish();
   expect_pass(report);
   EXPECT_EQ(report["packets"]["suspended"], 0);
-}
-
-// The shortage ends at 11 s.
-TEST(CollapseTest, ASiteDrainsAQueueThatIsLongerThanTheDelay) {
-  Scenario scenario = load_scenario("tests/lab_simulate/expected_failures/site-stays-behind.toml").value();
-  scenario.duration = 36s;
-  const Plan plan = make_plan(scenario);
-  const auto counts = Simulation(plan).finish()["on_time_by_second"].get<std::vector<double>>();
-  ASSERT_GE(counts.size(), 35);
-  EXPECT_GT(std::accumulate(counts.begin() + 30, counts.begin() + 35, 0.0) / 5, 0.7 * counts[5]);
 }
 
 }  // namespace

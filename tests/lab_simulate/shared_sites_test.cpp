@@ -52,7 +52,7 @@ TEST(SharedSitesTest, AFaultTargetsAllOutputsOfASite) {
 TEST(SharedSitesTest, TheFeedsOfASiteShareItsAccessLink) {
   const Report report =
       simulate_sites("", "count = 4, bitrate_mbps = 2", "rate_mbps = 3.5", "rights_holders = 1, subscriptions = 12");
-  EXPECT_GT(report["packets"]["missed"], 0);
+  EXPECT_GT(report["packets"]["suspended"], 0);
   EXPECT_GT(report["access_drop_percent"], 10);
 }
 

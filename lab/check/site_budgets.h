@@ -1,0 +1,35 @@
+// Gives the subscribers of each shared site what `feedrelay subscribe` gives its feeds.
+#pragma once
+
+#include <map>
+
+#include "lab/scenario/plan.h"
+#include "node/subscriber.h"
+
+namespace feedrelay::lab {
+
+class SiteBudgets {
+ public:
+  explicit SiteBudgets(const Plan& plan) : plan_(plan) {
+    for (const PlannedSubscription& subscription : plan.subscriptions) {
+      if (subscription.stream != subscription.site)
+        sites_.try_emplace(subscription.site, std::make_shared<SiteBudget>());
+    }
+  }
+
+  // A site ranks its feeds in the order of their first subscriptions. Callable from any thread.
+  SubscriberOptions create_options(size_t subscription_index, std::vector<NodeContact> gateways) const {
+    const PlannedSubscription& subscription = plan_.subscriptions[subscription_index];
+    const auto site = sites_.find(subscription.site);
+    return {.feed = plan_.feeds[subscription.feed].name,
+            .gateways = std::move(gateways),
+            .site = site != sites_.end() ? site->second : nullptr,
+            .rank = subscription.stream};
+  }
+
+ private:
+  const Plan& plan_;
+  std::map<size_t, std::shared_ptr<SiteBudget>> sites_;  // Those with several feeds.
+};
+
+}  // namespace feedrelay::lab
