@@ -37,6 +37,7 @@ The old rules were moved, so both programs read one file of 14,203 random legacy
 - A silence's event ends a review after the first packet. It overlapped the next segment, and added 0.15 s to the venue.
 - The new `unknown` showed why a slow access link had been billed to the network: a stall of the host interrupted the `last_mile` span, and the
   next one began with the default cause. It was 0.9 s of 34 s. The cause now outlasts such a stall.
+- The third lab run cut both holders of one edge, and their gaps were billed to that edge. Failed links to two edges now outweigh that while another edge of the region serves its subscribers.
 - `provisional` was first written to CSV as `false`, which breaks an import that takes unquoted fields as numbers.
 
 ## What is still decided by time
@@ -44,7 +45,6 @@ The old rules were moved, so both programs read one file of 14,203 random legacy
 - An edge's or region's outage explains a gap that began during it, until one delay and 5 s after its end. No record shows when a subscriber could have reconnected.
 - Up to 1 s between an event and a segment belongs to that event.
 - A shortage confirms the whole span that it overlaps. Edges sample their margins four times a second, so below a delay of 1 s a single lost packet can be `unknown`.
-- Two holders whose access links fail together, and who are over two thirds of an edge's subscriptions, still look like that edge. The third lab run had that case.
 
 ## Scripts that expected a guess
 

@@ -211,6 +211,7 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     size_t delivering_count = 0;
     size_t failing_count = 0;
     std::set<std::string_view> failing_clients;
+    bool has_own_failure = false;  // A subscriber's link to this edge has failed, and no other link of it.
   };
   std::map<std::string_view, Edge> edges;
   for (const auto& [series, record] : ledger_.get_current_records()) {
@@ -220,6 +221,7 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     }
     ++edges[record->node].failing_count;
     edges[record->node].failing_clients.insert(series.client);
+    edges[record->node].has_own_failure |= !record->is_confirmed;
   }
   if (edges.empty()) return;
   // The gaps of an edge's outage go on for the delay and the recovery after its return.
@@ -233,14 +235,19 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
            !direct_silences_.find_loss_start(time.now, std::string(entry.first));
   });
   if (edges.empty()) return;
+  bool has_working_edge = false;
   for (const auto& [series, record] : ledger_.get_current_records()) {
+    if (record->state != DeliveryState::kDelivering || record->region != region_) continue;
     const auto edge = edges.find(record->node);
-    if (edge != edges.end() && record->state == DeliveryState::kDelivering) ++edge->second.delivering_count;
+    if (edge != edges.end()) ++edge->second.delivering_count;
+    has_working_edge |= edge == edges.end() && record->status == RecordStatus::kOpen;
   }
   for (const auto& [name, edge] : edges) {
     if (edge.failing_count <= 2 * edge.delivering_count || !is_reachable(time.now, std::string(name))) continue;
-    conditions[{EventKind::kEdgeImpaired, std::string(name)}] =
-        time.to_wall_time(direct_silences_.find_loss_start(time.now, std::string(name)).value_or(time.now));
+    const std::optional<Instant> loss_start = direct_silences_.find_loss_start(time.now, std::string(name));
+    // One faulty edge does not explain why each of its subscribers has lost a second one, which serves others.
+    if (!loss_start && !edge.has_own_failure && edges.size() == 1 && has_working_edge) continue;
+    conditions[{EventKind::kEdgeImpaired, std::string(name)}] = time.to_wall_time(loss_start.value_or(time.now));
   }
 }
 

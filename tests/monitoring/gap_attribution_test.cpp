@@ -419,6 +419,24 @@ TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworks) {
   EXPECT_THAT(list_outages(), ElementsAre("network: far second third"));
 }
 
+class TwoEdgesTest : public GapAttributionTest, public testing::WithParamInterface<bool> {
+ protected:
+  TwoEdgesTest() { extra_nodes_ = {{"b-edge-2", Role::kEdge, "b"}}; }
+};
+INSTANTIATE_TEST_SUITE_P(HasTwoFailedEdges, TwoEdgesTest, testing::Bool());
+
+TEST_P(TwoEdgesTest, HoldersThatHaveLostAWorkingEdgeTooDoNotShowAFaultOfTheirs) {
+  add_subscriber("second", "b-edge");
+  add_subscriber("served", "b-edge-2");
+  run_for(2s);
+  for (const size_t index : {1, 2}) {
+    subscribers_[index].has_two_failed_edges = GetParam();
+    start_span(subscribers_[index], kLastMile);
+  }
+  run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre(GetParam() ? "last_mile: far second" : "network: far second"));
+}
+
 TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(2500ms);
