@@ -43,7 +43,8 @@ struct Totals {
   uint64_t gap_count = 0;
   uint64_t gap_packets = 0;
   std::set<std::string> edges;
-  bool is_provisional = false;  // The period has a share of a span that still grows.
+  bool is_provisional =
+      false;  // The period has a part of a span that still grows, or of a silence that may yet be explained.
 
   void add_totals(const Totals& other) {
     for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
@@ -106,7 +107,8 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
     totals.gap_packets += prorate(whole.gap_packets);
     totals.edges.insert(record.node);
-    totals.is_provisional |= whole.has_releases && record.status == RecordStatus::kOpen && share < 1;
+    totals.is_provisional |=
+        &record == timeline.back().record && (timeline.back().is_ongoing || record.status == RecordStatus::kSilent);
     if (outcome == Outcome::kIndeterminate) {
       const Gap* last = unknown_periods.empty() ? nullptr : &unknown_periods.back();
       if (last == nullptr || last->interval.record != &record || last->interval.end != interval.start)

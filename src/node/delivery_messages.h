@@ -66,10 +66,11 @@ struct DeliveryReport {
   bool is_final = false;            // The subscription has ended.
   std::vector<DeliverySpan> spans;  // The oldest unacknowledged ones, and last the current one.
   uint32_t host_id = 0;             // Equal in the processes of one host. Zero if unknown.
+  bool is_interrupted = false;      // With `is_final`: its process died, and the holder did not end it.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(subscription_id, feed, age, is_final, spans, host_id);
+    visit(subscription_id, feed, age, is_final, spans, host_id, is_interrupted);
   }
 };
 

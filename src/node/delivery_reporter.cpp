@@ -344,12 +344,15 @@ void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count
     const bool is_link_fault = cause.state == DeliveryState::kNetwork || cause.state == DeliveryState::kLastMile;
     const bool was_link_fault = current_.state == DeliveryState::kNetwork || current_.state == DeliveryState::kLastMile;
     const std::string edge = was_link_fault ? current_.edge : left_edges_.empty() ? edge_ : left_edges_.front().second;
-    if (current_.state > DeliveryState::kDelivering && first_pending_release_) {
-      close_gap(*first_pending_release_, cause.state);
+    // The releases since a wait belong to no gap.
+    if (first_pending_release_ && current_.state >= DeliveryState::kBetweenEpochs)
+      close_gap(*first_pending_release_, DeliveryState::kDelivering);
+    const bool was_releasing = current_.state == DeliveryState::kDelivering || first_pending_release_;
+    add_pending_releases();
+    if (was_releasing && last_mark_) {
+      close_gap(*last_mark_, cause.state);
     } else {
-      const bool was_releasing = current_.state == DeliveryState::kDelivering || first_pending_release_;
-      add_pending_releases();
-      start_span(was_releasing ? release_time_ : now, cause.state);
+      start_span(now, cause.state);
     }
     if (is_link_fault) current_.edge = edge;
     current_.reason = cause.reason;

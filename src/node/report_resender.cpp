@@ -23,6 +23,7 @@ std::vector<Buffer> ReportResender::poll(Instant now, WallTime wall_time) {
     const std::vector<DeliverySpan>& spans = unsent.report.spans;
     const Duration age = unsent.report.age + std::max<Duration>(wall_time - unsent.end_time, 0s);
     DeliveryReport report{unsent.report.subscription_id, unsent.report.feed, age, true};
+    report.is_interrupted = unsent.report.is_interrupted;
     // A gateway acknowledges all spans but the last, so the final one is repeated. Its final version wins.
     report.spans.assign(spans.begin(), spans.begin() + count_fitting_spans(spans.begin(), spans.end()));
     report.spans.push_back(spans.back());

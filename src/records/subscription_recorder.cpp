@@ -108,6 +108,19 @@ bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay
          shortages_.has_shortage(edge, record.subject, start, end);
 }
 
+// The spans of a killed process shorten its silence at the start, and do not move its end.
+SubscriptionRecorder::Silence SubscriptionRecorder::find_silence(WallTime now, const SeriesKey& series,
+                                                                 const DeliveryReport& report) const {
+  Silence silence{now};
+  for (const DeliverySpan& span : report.spans) {
+    const Record* held = ledger_.find_record({series, span.index});
+    if (held == nullptr) continue;
+    if (held->status == RecordStatus::kAbandoned) silence.end = held->get_end() + held->silence;
+    if (held->uncovered_silence) silence.uncovered_end = held->get_end() + *held->uncovered_silence;
+  }
+  return silence;
+}
+
 void SubscriptionRecorder::record_report(const ClockReading& time, Duration delay, const std::string& edge,
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
@@ -144,8 +157,9 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
   const bool is_renewed =
       subscription.record != nullptr && subscription.record->certificate != forwarded.certificate && !report.is_final;
   const RecordStatus last_status = report.is_final ? RecordStatus::kFinal : RecordStatus::kOpen;
+  const Silence silence = report.is_interrupted ? find_silence(time.wall_time, series, report) : Silence{};
   for (const DeliverySpan& span : report.spans) {
-    const RecordStatus status = &span == &report.spans.back() ? last_status : RecordStatus::kClosed;
+    const RecordStatus status = span.index == report.spans.back().index ? last_status : RecordStatus::kClosed;
     Record record{.series = series,
                   .index = span.index,
                   .status = status,
@@ -164,6 +178,14 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
                   .end_anchor = span.end_anchor,
                   .reason = span.reason};
     record.is_confirmed = is_confirmed(time, delay, edge, span, record);
+    if (status == RecordStatus::kFinal && report.is_interrupted) {
+      const auto get_offset = [&](WallTime end) {
+        return std::clamp<Duration>(end - record.get_end(), 0s, kMaxSilence);
+      };
+      record.status = RecordStatus::kAbandoned;
+      record.silence = get_offset(silence.end);
+      if (silence.uncovered_end) record.uncovered_silence = get_offset(*silence.uncovered_end);
+    }
     const Record* held = ledger_.find_record(record.get_key());
     if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed) {
       ledger_.update(record);

@@ -61,7 +61,12 @@ class SubscriptionRecorder {
     std::optional<Instant> rejection_time;  // When its rights ended, by its edge or by its certificate.
     bool is_replacement = false;            // It has ended the silence of an earlier subscription.
   };
+  struct Silence {
+    WallTime end;
+    std::optional<WallTime> uncovered_end{};
+  };
 
+  Silence find_silence(WallTime now, const SeriesKey& series, const DeliveryReport& report) const;
   bool has_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);

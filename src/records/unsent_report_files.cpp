@@ -128,7 +128,10 @@ void UnsentReportFiles::store_interim_report(const std::optional<UnsentReport>& 
       written = make_file_error("lock", lock_path);
     }
   }
-  if (written) written = write_report(*report);
+  // Only the death of this process leaves the file.
+  UnsentReport interrupted = *report;
+  interrupted.report.is_interrupted = true;
+  if (written) written = write_report(interrupted);
   if (!written && !std::exchange(has_logged_failure_, true)) log_loss(written.error());
 }
 

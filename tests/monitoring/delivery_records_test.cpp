@@ -100,6 +100,26 @@ TEST_F(DeliveryRecordsTest, ARestartIsAGapOnlyWithoutAnotherSubscription) {
   EXPECT_EQ(clients[1]["unknown_seconds"], 0);
 }
 
+TEST_F(DeliveryRecordsTest, TheStoredSpansOfAKilledProcessDoNotEraseItsDowntime) {
+  subscribers_[1].is_reporting = false;
+  run_for(20s);
+  EXPECT_TRUE(create_report({.from = kStart + 15s, .client = "far"})["clients"][0]["provisional"]);
+  add_subscriber("far", "b-edge");
+  run_for(2s);
+  const DeliverySpan span{0, DeliveryState::kDelivering, 0s, 12s, "b-edge", 1, 12'000};
+  const DeliveryReport stored{.subscription_id = 1,
+                              .feed = "feed",
+                              .age = 32s,
+                              .is_final = true,
+                              .spans = {span, span},
+                              .is_interrupted = true};
+  for (int count = 0; count < 2; ++count) {
+    forward_report(subscribers_[1], encode_message(stored));
+    run_for(5s);
+    EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["gap_seconds_by_cause"]["unreported"], 18, 0.2);
+  }
+}
+
 TEST_F(DeliveryRecordsTest, ASilentDuplicateOnAnotherHostStaysUnknown) {
   add_subscriber("far", "b-edge");
   subscribers_[1].host_id = 7;

@@ -154,11 +154,13 @@ TEST_F(GapAttributionTest, RemovingADeadRegionDoesNotChangeThePast) {
   stop_region_b();
   run_for(20s);
   const RecordQuery query{.to = get_time().wall_time, .client = "far"};
-  const json totals = create_report(query)["clients"];
+  json totals = create_report(query)["clients"];
   EXPECT_NEAR(totals[0]["gap_seconds_by_cause"]["network"], 20, 1.5);
   reload_config(
       [](NetworkConfig& config) { std::erase_if(config.nodes, [](const auto& node) { return node.region == "b"; }); });
   run_for(10s);
+  // Its subscribers can no longer report.
+  totals[0]["provisional"] = totals[0]["feeds"][0]["provisional"] = false;
   EXPECT_EQ(create_report(query)["clients"], totals);
 }
 

@@ -184,6 +184,16 @@ TEST_F(DeliveryReporterTest, DoesNotBlameTheNetworkForTheSubscriptionLimit) {
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost));
 }
 
+TEST_F(DeliveryReporterTest, ALostSignalJustAfterAnotherGapBeginsAtTheLastRelease) {
+  reporter_.on_late_packet(30ms);
+  reporter_.on_gap(now_, kEpoch, {10, 11});
+  run_for(500ms);
+  reporter_.on_signal_changed(now_, false);
+  run_for(1s, false);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost, kNetwork));
+  EXPECT_EQ(spans_[3].start, 6400ms);
+}
+
 TEST_F(DeliveryReporterTest, RecordsTheReasonOfEachSuspension) {
   for (const char* reason : {"uplink_saturated", "cpu_saturated", "receiver_saturated"}) {
     reporter_.on_suspended(now_, reason);
