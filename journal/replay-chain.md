@@ -33,7 +33,7 @@ The step from the previous packet fits into four unused bits of the media header
 | | CPU time | 1.87 to 2.06 s | 1.33 to 1.42 s |
 | | Peak memory | 206 to 208 MB | 248 to 253 MB |
 
-The window is 40 s instead of 10 s, which costs the memory. The code is not shorter: alignment, placement and assembly have about 1,400 lines, and the merger had 871.
+The window is 40 s instead of 10 s, which costs the memory. The code is not shorter: alignment, placement and assembly have about 1,500 lines, and the merger had 871.
 
 ## Where the first design was wrong
 
@@ -52,6 +52,7 @@ The window is 40 s instead of 10 s, which costs the memory. The code is not shor
 - An offset that was learned from one publisher was applied to the next one's start, which named 12 packets that belonged into the break.
 - A range that ends in a dropout of 0.6 s has no anchor after it. Only a test on real processes showed that; its 150 packets were named, with status 4.
 - The lag of a later copy looked like a pause at an exact join, and made the dead parent's unsaved tail a gap.
+- An exact link to an empty epoch hid the break before that epoch, so a tail of 13 packets was named. An independent model-run check found it, in one of 106 fault runs.
 - The first 1,000 fresh seeds of the model failed 13 times: a swapped last packet, equal timestamps across a restart, and three overlapping epochs without links. The next 2,100 passed.
 
 ## Changed answers

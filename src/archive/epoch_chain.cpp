@@ -56,6 +56,11 @@ class ChainBuilder {
           previous != nullptr && node.link->parent == StreamPosition{previous->id, previous->segment.packets.end};
       if (!follows_parent && node.segment.join == EpochJoin::kExact) node.segment.join = EpochJoin::kEstimated;
       if (node.segment.join == EpochJoin::kExact) node.segment.lag = get_lag(node);
+      // An empty segment passes its join on to the packets that follow.
+      if (node.segment.join == EpochJoin::kExact && is_segment_empty(*previous)) {
+        node.segment.join = previous->segment.join;
+        node.segment.lag = node.segment.join == EpochJoin::kExact ? node.segment.lag + previous->segment.lag : 0s;
+      }
       chain_.segments.push_back(node.segment);
       previous = &node;
     }
@@ -82,6 +87,9 @@ class ChainBuilder {
     return AirTime::make_range(timeline_.get_start_time(node.id), timeline_.get_end_time(node.id));
   }
 
+  static bool is_segment_empty(const Node& node) {
+    return intersect_ranges(node.segment.packets, node.epoch->published).is_empty();
+  }
   Duration get_lag(const Node& child) const {
     return child.link->clock_offset + timeline_.get_shift(child.id) - timeline_.get_shift(child.link->parent->epoch);
   }
@@ -89,7 +97,7 @@ class ChainBuilder {
   void define_segment(Node& node) const {
     // Release 0.1.0 has recorded no air time.
     if (!node.link && !node.epoch->knowledge.marks && clip_ranges(air_time_, get_times(node)).is_empty())
-      node.link = EpochLink{.epoch = node.id};
+      node.link = EpochLink{.epoch = node.id, .join = EpochJoin::kEstimated};
     if (!node.link) return;
     std::ranges::stable_sort(node.children, {}, [](const Node* child) { return child->link->parent->end; });
     const Sequence begin = node.link->first_sequence;
@@ -107,7 +115,7 @@ class ChainBuilder {
     std::vector<Node*> open_nodes;
     std::vector<std::pair<const Node*, Node*>> precedences;
     for (Node& node : nodes_) {
-      if (!node.link || intersect_ranges(node.segment.packets, node.epoch->published).is_empty()) continue;
+      if (!node.link || is_segment_empty(node)) continue;
       std::erase_if(open_nodes, [&](const Node* other) { return other->segment.end_time <= node.segment.start_time; });
       for (Node* const earlier : open_nodes) {
         if (node.link->parent && node.link->parent->epoch == earlier->id) continue;

@@ -63,7 +63,7 @@ std::optional<EpochLink> EpochTimeline::derive_link(EpochId id) const {
             .join = cut->is_seamless ? EpochJoin::kExact : EpochJoin::kNewStream};
   }
   if (!link && get_air_time(id).get_intersection({AirTime::make_range({}, epoch.last_time)}).count_members() > 0)
-    link = {.epoch = id};
+    link = {.epoch = id, .join = EpochJoin::kEstimated};
   if (link && link->parent && link->parent->epoch == id) link->parent.reset();
   if (link) link->clock_offset = limit_shift(link->clock_offset);
   return link;
@@ -99,7 +99,8 @@ void EpochTimeline::link_successors() {
       Entry& earlier = entries_.at(earlier_id);
       earlier.successors.push_back(id);
       // A parent has aired, even if no archive has learned of that.
-      if (!earlier.link && entry.is_child_of(earlier_id)) earlier.link = {.epoch = earlier_id};
+      if (!earlier.link && entry.is_child_of(earlier_id))
+        earlier.link = {.epoch = earlier_id, .join = EpochJoin::kEstimated};
     }
   }
 }

@@ -161,7 +161,7 @@ class Aligner {
   // Tables, stuffing and the slices of a still picture can be unique in a window, and equal for two encoders. So an
   // anchor is a clock reference, or in another format one of two consecutive equal candidates.
   std::vector<Anchor> find_anchors() const {
-    const bool needs_pcr = has_clock_references(chain_) && has_clock_references(side_);
+    const bool needs_pcr = has_chain_pcr_ && has_side_pcr_;
     const auto is_candidate = [&](ReplayPackets packets, const DigestIndex& digests, size_t index) {
       return (needs_pcr ? is_clock_reference(packets[index]) : packets[index].kind != PayloadKind::kStuffing) &&
              (result_.is_loop ? digests.is_isolated(index) : digests.is_unique(index));
@@ -359,9 +359,11 @@ class Aligner {
       if (first == kNoIndex) continue;
       std::optional<size_t> original;
       if (chain_digests_.is_unique(first) && side_digests_.is_unique(index)) {
-        const bool may_be_same_stream =
-            result_.is_chain_anchored[first] || input_.is_same_stream || index < first_pcr || index >= pcr_end;
-        if (may_be_same_stream && (is_near({first, index}) || is_next_to_anchor({first, index}))) original = first;
+        if ((is_near({first, index}) || is_next_to_anchor({first, index})) &&
+            (result_.is_chain_anchored[first] || input_.is_same_stream || !has_side_pcr_ ||
+             (index < first_pcr && is_next_to_break(first, true)) ||
+             (index >= pcr_end && is_next_to_break(first, false))))
+          original = first;
       } else if (kind == Kind::kNone) {
         // The chain's packets from before or after the side range are not reordered ones.
         const SequenceRange candidates{index < first_aligned.side_index ? 0 : first_aligned.chain_index,
@@ -371,6 +373,16 @@ class Aligner {
       }
       if (original && chain_[*original].has_same_payload(side_[index])) add_match({*original, index}, Kind::kReordered);
     }
+  }
+
+  // True if no clock reference lies between the packet and the next or previous break. An overlap that is too short to
+  // have an anchor is at an end of both recordings.
+  bool is_next_to_break(size_t index, bool is_forward) const {
+    if (!has_chain_pcr_) return true;
+    for (; !is_clock_reference(chain_[index]); is_forward ? ++index : --index) {
+      if (is_forward ? input_.has_break(index + 1) : index == 0 || input_.has_break(index)) return true;
+    }
+    return false;
   }
 
   // Without an aligned packet, each one precedes the first and follows the last.
@@ -426,6 +438,8 @@ class Aligner {
   ReplayPackets side_;
   DigestIndex chain_digests_;
   DigestIndex side_digests_;
+  const bool has_chain_pcr_ = has_clock_references(chain_);
+  const bool has_side_pcr_ = has_clock_references(side_);
   Alignment result_;
 };
 

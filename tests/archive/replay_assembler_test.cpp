@@ -335,6 +335,23 @@ TEST(ReplayAssembler, OfTwoChildrenThatOverlapTheOneWithTheHigherTermIsReturned)
   }
 }
 
+TEST(ReplayAssembler, ATailFillsTheBreakBeforeAnEmptySegment) {
+  std::vector recordings{record_input({"abcde"}), record_input({"WX", 600ms}), record_input({"WXYZ", 600ms})};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, 3, EpochJoin::kNewStream);
+  recordings[2].link_to_parent(1, 0, EpochJoin::kExact);
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdeWXYZ");
+}
+
+// The digits have no PCR.
+TEST(ReplayAssembler, AnOverlapWithoutAPcrCountsOnlyAtTheEndsOfBothRecordings) {
+  const auto assemble = [](const std::string& chain, const std::string& side) {
+    return assemble_unlinked({{chain}, {side}}, EpochRole::kStandby, encode_ts_packet);
+  };
+  EXPECT_EQ(decode_ts_packets(assemble("ab12", "   2cd")), "ab12cd");
+  EXPECT_EQ(decode_ts_packets({assemble("a1bcd", " 1WX").alternates.at(Reason::kOtherStream)}), "1WX");
+}
+
 TEST(ReplayAssembler, TheLoserOfAForkContinuesAfterTheWinnersEnd) {
   std::vector recordings{record_input({"abcd"}), record_input({"VWXYZ", 10ms})};
   for (TestRecording& recording : recordings) recording.marks.link = {.term = {1, recording.packets[0].timestamp}};
