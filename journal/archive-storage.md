@@ -89,3 +89,19 @@ time, and the rows' changes were not measured apart.
 
 Page faults were a smaller part than expected: 4.5% of the publishers' time, now 3%, about half of it in the lab's own record
 and in packet memory, and at most 6% of an archive thread's, now at most 1.2%.
+
+## Memory that grows with the recording
+
+An archive had grown from 39 to 164 MB in 16 minutes, and a leak was suspected. One run with 64 feeds of 0.5 Mbit/s and three archives sampled one archive's anonymous memory beside its index:
+
+| Seconds | Index entries | Memory |
+|---|---|---|
+| 20 | 12,592 | 25,888 KiB |
+| 60 | 37,296 | 36,932 KiB |
+| 80 | 49,670 | 39,572 KiB |
+| 160 | 98,603 | 44,144 KiB |
+| 300 | 184,407 | 50,756 KiB |
+
+Until the first segment closes, its block summaries add to the growth. From then on it is 85 bytes per entry, of which 64 are the entry itself, at ten entries per feed and second.
+That is 50 MB in 16 minutes. The manual's figure was per MB stored, which holds only at a tournament's bitrates. The rest of the first observation is not explained, because its load is
+not known; the heap keeps up to 256 MiB of freed buffers on purpose, so one replay or rebuild could account for it.

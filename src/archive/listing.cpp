@@ -138,10 +138,11 @@ RecordedEpoch describe_epoch(const StreamKey& stream, const MergedEpoch& epoch, 
               bounds.is_empty() ? epoch.last_time : get_timestamp(bounds.end - 1, epoch.knowledge.last_timestamp),
           .is_recording = epoch.save_lag && !(epoch.knowledge.marks && epoch.knowledge.marks->has_ended),
           .range = range,
-          .missing = RangeSet{range}.get_difference(epoch.held).get_ranges(),
+          .missing = RangeSet{range}.get_difference(epoch.held).get_difference(epoch.withheld).get_ranges(),
           .certain_range =
               intersect_ranges(sequences, {epoch.keyframe.value_or(epoch.from.later_begin), epoch.to.earlier_end}),
-          .is_time_unconfirmed = epoch.knowledge.marks && epoch.knowledge.marks->latest_end_time};
+          .is_time_unconfirmed = epoch.knowledge.marks && epoch.knowledge.marks->latest_end_time,
+          .withheld = epoch.withheld.get_intersection({range})};
 }
 
 void add_unconfirmed_epoch(const Selection& selection, const StreamKey& stream, const MergedEpoch& epoch,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/range_set.h"
 #include "base/units.h"
 
 namespace feedrelay {
@@ -34,6 +35,7 @@ struct RecordedEpoch {
   std::vector<SequenceRange> missing;  // The parts of `range` that no reachable archive holds.
   SequenceRange certain_range;         // The part of `range` that is proven to be selected.
   bool is_time_unconfirmed = false;
+  RangeSet withheld;  // The parts of `range` that a deletion withholds. They are not among `missing`.
 };
 
 // No node could confirm its timestamps, so it may be later than they say.

@@ -90,6 +90,7 @@ class ReplaySession final : private ReplayListener {
       setup_.events.write_event("recording", fields);
       for (const SequenceRange& range : epoch.missing)
         setup_.events.write_event("gap", describe_range(epoch.epoch, range));
+      for (const SequenceRange& range : epoch.withheld.get_ranges()) on_deletion_pending(epoch.epoch, range);
     }
   }
 

@@ -282,6 +282,9 @@ def test_a_spool_that_returns_after_a_deletion_is_withheld_until_the_deletion_is
     assert [(e["first_sequence"], e["last_sequence"]) for e in read_events(events_path, "deletion_pending")] == [
         (600, 699)
     ]
+    listing_path = network.directory / "listing.jsonl"
+    recording.run_replay("--list", "--events", listing_path)
+    assert len(read_events(listing_path, "deletion_pending")) == 1 and not read_events(listing_path, "gap")
     wait_until(lambda: "deletion_pending" in network.read_log(ARCHIVES[0]), "an archive raises its alarm")
     run_feedrelay(*command, "--resume", "--release", expected_status=2)
     assert run_feedrelay(*command, "--resume").stdout.splitlines()[1].split()[4:6] == ["600", "699"]
