@@ -14,6 +14,7 @@ namespace {
 
 // What the served feeds need beyond their demand, to catch up.
 constexpr double kHeadroomFactor = 1.03;
+constexpr double kShortWindowHeadroomFactor = 1.1;
 // A sender catches up at least this fast, so a site that takes as much may take more.
 constexpr double kCatchUpFactor = 1.2;
 // An edge that delivers less than this, while another one does well, is at fault itself.
@@ -168,7 +169,7 @@ void SiteBudget::handle_deficit(Instant now, const Summary& summary, DataRate ca
   // A small deficit leaves the margin low for longer, and heavy loss takes more repair rounds. After a
   // suspension the margin is at that floor, and a further one needs the proof that the first has not sufficed.
   const Duration floor = summary.suspended.empty()
-                             ? scale_duration(delay, std::max(share - 0.6, 0.2 + std::min(summary.loss, 0.2)))
+                             ? scale_duration(delay, std::max(share - 0.6, 0.16 + std::min(summary.loss * 1.2, 0.24)))
                              : delay / 6;
   DataRate excess = summary.demand - capacity;
   for (size_t index = summary.served.size() - 1; index > 0 && excess > DataRate{}; --index) {
@@ -186,9 +187,9 @@ void SiteBudget::handle_deficit(Instant now, const Summary& summary, DataRate ca
 void SiteBudget::resume_feeds(Instant now, const Summary& summary, DataRate capacity, Duration delay) {
   const bool has_full_window = now - samples_.front().time >= get_window(delay);
   size_t count = 0;
-  for (DataRate total = summary.demand; count < summary.suspended.size() && has_full_window; ++count) {
+  for (DataRate total = summary.demand; count < summary.suspended.size(); ++count) {
     total += summary.suspended[count]->usage.demand;
-    if (total * kHeadroomFactor > capacity) break;
+    if (total * (has_full_window ? kHeadroomFactor : kShortWindowHeadroomFactor) > capacity) break;
   }
   const bool catches_up_quickly = capacity > summary.demand + summary.late_demand * (kCatchUpFactor - 1) &&
                                   (!is_behind_ || summary.mean_margin > delay / 2);
