@@ -19,4 +19,8 @@ has a case in which that costs 8 packets. A late cut is harmless if the standby 
 
 **Recording.** Three rules decided when a standby recorded, and two of them needed the same stream. One remains: it has heard no active publisher for a delay.
 
+**Random outages** (`StandbyModelTest`, 1,500 seeds, model-run). In 15, a restarted publisher took over at a keyframe, and up to 2 s that only the standby had were never
+saved. The standby now records at any change of publishers that is not seamless. In 10, both took over in a partition, and subscribers repeated payloads at its end, under the flags
+of a join that they had not followed. They now report `estimated`. Letting every standby wait for a gateway would have prevented those 10.
+
 **Checks.** `bench/scenario_families.py takeovers --first 8000 --count 300` missed 0 of 2,559,553 packets.

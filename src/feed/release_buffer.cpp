@@ -162,7 +162,9 @@ void ReleaseBuffer::leave_epoch(Instant now, const EpochSummary& successor) {
   }
   if (left_positions_.size() > EpochHistory::kMaxEntryCount) left_positions_.erase(left_positions_.begin());
   left_positions_.push_back(*current_);
-  const Epoch* const held = feed_.find_epoch(successor.id);
+  // After a partition, the successor may continue another epoch than the one that was released.
+  const bool is_child = !successor.cut || successor.cut->epoch == current_->epoch;
+  const Epoch* const held = is_child ? feed_.find_epoch(successor.id) : nullptr;
   listener_.on_epoch_join(held != nullptr ? held->get_info().join_flags : JoinFlags());
   listener_.on_epoch_changed(now, successor.id);
 }

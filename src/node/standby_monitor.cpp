@@ -114,9 +114,10 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     term_time_ = view_time_;
   }
   if (!view.active) return;
-  // Ingests that have restarted accept a publisher although this one has the input since the previous one's end.
+  // Unless the next publisher continues seamlessly, only this one has the input since the previous one's end.
   // A replay recognizes the stream by the payloads that both have, so the recordings overlap by `timeout`.
-  if (active_ && !view.active->is_takeover && view.active->term.publisher_id != active_->term.publisher_id &&
+  const bool is_seamless = view.active->cut && view.active->cut->is_seamless;
+  if (active_ && !is_seamless && view.active->term.publisher_id != active_->term.publisher_id &&
       (is_active_stale_ || view.active->is_newer_than(*active_)))
     recording_end_time_ = view_time_ + round_trip_ + input_lag_ + timeout;
   if (std::exchange(is_active_stale_, false)) {
