@@ -192,12 +192,12 @@ void RangeScheduler::update_usual_margin(Instant now) {
   usual_margin_ = awaits_first_packet ? get_delay() * 9 / 10 : 0s;
 }
 
-// The packets of a suspension are not fetched: that would be the node's next overload, and their subscribers continue
-// at a later keyframe anyway.
+// A suspension that ends before the held packets run out has no effect. The packets of a longer one are not fetched:
+// that would be the node's next overload, and their subscribers continue at a later keyframe anyway.
 void RangeScheduler::set_shortage(Instant now, Shortage shortage, bool is_suspended) {
   shortage_ = shortage;
   is_suspended_ = is_suspended;
-  if (is_suspended) {
+  if (is_suspended && feed_.get_first_missing_slot(now) - now < feed_.demand.reserve + get_timeout()) {
     suspension_ = shortage;
     first_slot_ = now + get_delay() / 2;
   } else if (now >= first_slot_) {
@@ -294,8 +294,12 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
 
 void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
   Offer offer{is_suspended_ ? 0 : Offer::kNoSupply};
+  if (chosen != nullptr && chosen->get_shortage() != Shortage::kNone)
+    upstream_shortage_ = {chosen->get_shortage(), review.now};
+  // The next source may be as slow, and not have said so yet. The packets that are late still have that reason.
+  if (review.now - upstream_shortage_.second <= (is_late_ ? get_delay() : 0s))
+    offer.shortage = upstream_shortage_.first;
   if (chosen != nullptr) {
-    offer.shortage = chosen->get_shortage();
     // A silent link may share the fault of the peer that asks.
     offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));

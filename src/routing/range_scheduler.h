@@ -149,6 +149,7 @@ class RangeScheduler {
   SearchBackoff hedge_backoff_;
   Shortage shortage_ = Shortage::kNone;
   Shortage suspension_ = Shortage::kNone;  // The reason of the last one, until its gap has passed.
+  std::pair<Shortage, Instant> upstream_shortage_{Shortage::kNone, kLongAgo};  // The last one that a source has named.
   bool is_suspended_ = false;
   bool is_late_ = false;
   bool is_source_busy_ = false;
