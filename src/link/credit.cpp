@@ -32,6 +32,7 @@ void CreditIssuer::measure_path(Instant now, const LinkProgress& progress, const
   if (!probe_ || probe_->end_time == kNever)
     drain_rate_ += (rate - drain_rate_) * (is_exact ? 1 : -std::expm1(-elapsed / to_seconds(kMemoryFactor * target)));
   foreign_delay_ = std::min(foreign_delay_, context.queue_delay);
+  for (Duration& delay : earlier_min_delays_) delay = std::min(delay, context.queue_delay);
   period_min_delay_ = std::min(period_min_delay_, context.queue_delay);
   progress_time_ = now;
   sent_bytes_ = progress.sent_bytes;
@@ -43,7 +44,7 @@ void CreditIssuer::continue_probe(Instant now, const LinkProgress& progress, con
   // The other links behind the bottleneck may have begun later.
   if (context.queue_delay < probe_->min_queue_delay - target / 2) probe_->end_time = now + 3 * target;
   probe_->min_queue_delay = std::min(probe_->min_queue_delay, context.queue_delay);
-  const Duration usual_delay = std::max(foreign_delay_, earlier_min_delays_[0]);
+  const Duration usual_delay = get_usual_delay();
   if (now < probe_->end_time && context.queue_delay > foreign_delay_ + target) return;
   const bool has_drained = probe_->min_queue_delay < (probe_->start_queue_delay + usual_delay) / 2;
   // What the other links have left in the queue would give this one a larger share than theirs.
@@ -73,14 +74,20 @@ void CreditIssuer::receive_progress(Instant now, const LinkProgress& progress, c
   is_draining_ = context.demand > DataRate{} && (probe_ || now - queue_time_ <= kMemoryFactor * target);
 
   credit_.reset();
-  if (context.max_rate < kUnlimitedRate) credit_ = {progress.sent_bytes, progress.send_time, context.max_rate};
+  if (context.site_rates.maximum < kUnlimitedRate)
+    credit_ = {progress.sent_bytes, progress.send_time, context.site_rates.maximum};
   if (!is_draining_) return;
+  if (context.site_rates.minimum > DataRate{}) {
+    credit_ = {progress.sent_bytes, progress.send_time, context.site_rates.minimum};
+    return;
+  }
   const double urgency = 0.5 / std::max(1 - to_seconds(context.lag) / to_seconds(context.delay), 0.2);
   const DataRate share = std::clamp(drain_rate_ * 2, context.demand * 0.25, context.demand);
-  const double allowance_bytes = probe_ || context.max_rate < drain_rate_ ? 0 : share.get_bytes(target) * urgency;
+  const double allowance_bytes =
+      probe_ || context.site_rates.maximum < drain_rate_ ? 0 : share.get_bytes(target) * urgency;
   credit_ = {.bytes = progress.sent_bytes + static_cast<uint64_t>(allowance_bytes),
              .start_time = progress.send_time + own_delay,
-             .rate = std::min(drain_rate_, context.max_rate)};
+             .rate = std::min(drain_rate_, context.site_rates.maximum)};
   spdlog::trace("a queue delay of {:.0f} ms, {:.0f} ms of it foreign, limits the credit to {:.1f} Mbit/s",
                 to_milliseconds(context.queue_delay), to_milliseconds(foreign_delay_), drain_rate_.to_mbps());
 }

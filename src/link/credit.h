@@ -12,6 +12,12 @@ namespace feedrelay {
 // A batch is sized before its packets are known.
 inline constexpr double kMaxMediaBytes = kMaxPayloadBytes + kMediaOverheadBytes;
 
+// What a receiver's site grants one of its feeds.
+struct RateRange {
+  DataRate minimum;  // Even behind a queue, which the other feeds then drain.
+  DataRate maximum = kUnlimitedRate;
+};
+
 // The receiver's side. Its times are those at which it reads a message, so a queue in its own socket counts too.
 //
 // A path without a long queue has unlimited credit. Behind one, the credit is what the receiver has consumed or knows
@@ -27,10 +33,12 @@ class CreditIssuer {
     Duration delay;        // Of the network.
     DataRate demand;       // Of the link.
     Duration lag;          // Of its feeds behind the sender.
-    DataRate max_rate;     // What the receiver's site grants the path.
+    RateRange site_rates;
   };
 
   void receive_progress(Instant now, const LinkProgress& progress, const Context& context);
+  // The part of the queue delay that is a longer route, or has stood for a whole period without a limit.
+  Duration get_usual_delay() const { return std::max(foreign_delay_, earlier_min_delays_[0]); }
   // For the next report. nullopt is unlimited.
   const std::optional<Credit>& get_credit() const { return credit_; }
 

@@ -169,8 +169,10 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
 
 Duration LinkReceiver::get_lag() const {
   Duration lag{};
+  Duration usual_delay{};
   for (const FeedPull& pull : pulls_) lag = std::max(lag, pull.get_lag());
-  return lag;
+  for (const InboundPath& path : paths_) usual_delay = std::max(usual_delay, path.credit_issuer.get_usual_delay());
+  return lag - std::min(lag, usual_delay);
 }
 
 // True if the upstream need not send more than its idle probes: it has no live pull, and has slowed down after it has
@@ -404,7 +406,7 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
 void LinkReceiver::issue_credit(Instant now, InboundPath& path, const LinkProgress& progress) {
   const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_ ? network_->get_receive_wait() : 0s;
   const Duration queue_delay = std::max<Duration>(path.queue_delay - relay_wait, 0s);
-  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), max_rate_});
+  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), site_rates_});
 }
 
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
@@ -518,7 +520,8 @@ double LinkReceiver::get_loss() const {
 Duration LinkReceiver::get_inbound_queue_delay() const {
   Duration queue_delay = Duration::max();
   for (const InboundPath& path : paths_) {
-    if (path.last_progress) queue_delay = std::min(queue_delay, path.queue_delay);
+    if (path.last_progress)
+      queue_delay = std::min(queue_delay, path.queue_delay - path.credit_issuer.get_usual_delay());
   }
   return queue_delay != Duration::max() ? queue_delay : 0s;
 }

@@ -47,7 +47,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // their loss then do not count against the link.
   void set_receiver_limited(Instant now, bool is_limited);
   // Limits the credit of each path.
-  void set_max_rate(DataRate rate) { max_rate_ = rate; }
+  void set_site_rates(RateRange rates) { site_rates_ = rates; }
   // How many pulls have begun, changed or ended since the last call.
   size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
 
@@ -95,7 +95,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration get_lag() const;
   // As the upstream has measured it, on the path where it is lowest.
   double get_loss() const;
-  // Towards this end, on the path where it is shortest.
+  // Towards this end, on the path where it is shortest. A longer route does not count.
   Duration get_inbound_queue_delay() const;
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
   Instant get_lossy_time() const { return loss_check_.get_lossy_time(); }
@@ -183,7 +183,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration active_time_{};
   uint64_t media_bytes_ = 0;
   DataRate demand_;  // Of the live pulls.
-  DataRate max_rate_ = kUnlimitedRate;
+  RateRange site_rates_;
   Instant narrow_time_ = kLongAgo;
   Instant overload_time_ = kLongAgo;  // When the upstream last reported kOverloaded.
   Instant delivery_failure_time_ = kLongAgo;

@@ -116,8 +116,10 @@ void SiteBudget::limit_rates(Instant now, Entries served, double capacity_share,
   const Duration median = margins[(margins.size() - 1) / 2];
   for (Entry* entry : served) {
     const double lead = to_seconds(entry->usage.margin - median) / to_seconds(delay);
+    if (lead < -3 * kMinLead && now >= entry->trial_end)
+      entry->decision.rates.minimum = entry->usage.demand * (capacity_share * (kCatchUpFactor - lead));
     if (lead < kMinLead) continue;
-    entry->decision.max_rate = entry->usage.demand * (capacity_share * std::max(1 - 3 * lead, 0.5));
+    entry->decision.rates.maximum = entry->usage.demand * (capacity_share * std::max(1 - 3 * lead, 0.5));
     entry->limit_time = now;
   }
 }
@@ -126,7 +128,7 @@ SiteBudget::Summary SiteBudget::summarize_entries(Instant now, Duration delay) {
   Summary summary{.margin = delay};
   for (Entry& entry : entries_) {
     const Usage& usage = entry.usage;
-    entry.decision.max_rate = kUnlimitedRate;
+    entry.decision.rates = {};
     if (entry.decision.is_suspended) summary.suspended.push_back(&entry);
     if (entry.decision.is_suspended || usage.demand == DataRate{} || now - entry.update_time > delay) continue;
     summary.served.push_back(&entry);
@@ -168,9 +170,10 @@ void SiteBudget::handle_deficit(Instant now, const Summary& summary, DataRate ca
       std::min(summary.mean_margin, summary.margin + delay / 10) - scale_duration(reaction_time, 1 - share);
   // A small deficit leaves the margin low for longer, and heavy loss takes more repair rounds. After a
   // suspension the margin is at that floor, and a further one needs the proof that the first has not sufficed.
-  const Duration floor = summary.suspended.empty()
-                             ? scale_duration(delay, std::max(share - 0.6, 0.16 + std::min(summary.loss * 1.2, 0.24)))
-                             : delay / 6;
+  const Duration repair_time =
+      scale_duration(get_failure_timeout(delay), 10 * std::max(share - 0.6, 0.16 + std::min(summary.loss * 1.2, 0.24)));
+  const Duration floor =
+      summary.suspended.empty() ? std::clamp(repair_time, delay / 8, delay * 2 / 5) : std::min(repair_time, delay / 6);
   DataRate excess = summary.demand - capacity;
   for (size_t index = summary.served.size() - 1; index > 0 && excess > DataRate{}; --index) {
     Entry& entry = *summary.served[index];

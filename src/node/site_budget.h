@@ -11,7 +11,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/units.h"
+#include "link/credit.h"
 
 namespace feedrelay {
 
@@ -44,7 +44,7 @@ class SiteBudget {
     // The feed's lag is the site's fault, and not its edge's.
     bool keeps_source = false;
     bool is_site_short = false;  // It has no room for duplicates.
-    DataRate max_rate = kUnlimitedRate;
+    RateRange rates;
   };
 
   class Member;
@@ -55,7 +55,7 @@ class SiteBudget {
     Usage usage;
     DataRate receive_rate;
     Instant update_time = kLongAgo;
-    Instant limit_time = kLongAgo;  // When it last had a max_rate.
+    Instant limit_time = kLongAgo;  // When it last had a maximum rate.
     Instant trial_end = kLongAgo;   // Until then, the feed is suspended again as soon as it proves not to fit.
     Decision decision;
   };

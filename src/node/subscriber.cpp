@@ -352,7 +352,7 @@ class Subscriber::State final : public SubscriberHost {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_throttled(is_paused);
       peer->link->set_receiver_limited(now, site.keeps_source);
-      peer->link->set_max_rate(site.max_rate);
+      peer->link->set_site_rates(site.rates);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
       if (!is_paused) peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);

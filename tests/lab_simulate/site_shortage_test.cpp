@@ -63,6 +63,13 @@ TEST_P(SiteShortageTest, SlowEdgesAreNoShortageOfTheSite) {
       8);
 }
 
+TEST_P(SiteShortageTest, ALongerRouteDoesNotHideALaterSlowEdge) {
+  expect_complete_feeds(make_site_plan(R"({at_s = 2, action = "impair", target = "access:*", rtt_ms = 380},
+      {at_s = 10, action = "impair", target = "edge:0:1", direction = "forward", rate_mbps = 2.4, duration_s = 9})",
+                                       GetParam(), 20),
+                        8);
+}
+
 TEST_P(SiteShortageTest, ABlackoutIsNoShortageOfTheSite) {
   expect_complete_feeds(
       make_site_plan(R"({at_s = 4, action = "cut", target = "access:*", duration_s = 3, gaps_allowed = true})",
