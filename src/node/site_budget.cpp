@@ -161,8 +161,8 @@ DataRate SiteBudget::get_rate_since(const Sample& start) const {
 
 // The site is behind, and takes `capacity`, which is less than its demand.
 void SiteBudget::handle_deficit(Instant now, const Summary& summary, DataRate capacity, Duration delay) {
-  // The shortage has just ended.
-  if (get_rate_since(samples_[samples_.size() / 2]) > std::max(summary.demand, capacity * 1.1)) return;
+  // The shortage may have just ended.
+  if (get_rate_since(samples_[samples_.size() / 2]) > capacity * 1.12) return;
   // The deficit goes on until the decision has reached the edges, and what they have sent has left the queue.
   const double share = std::max(capacity / summary.demand, 0.25);
   const Duration reaction_time = scale_duration(summary.queue_delay, 1 / share) + get_window(delay) / 4;
@@ -197,7 +197,7 @@ void SiteBudget::resume_feeds(Instant now, const Summary& summary, DataRate capa
   const bool catches_up_quickly = capacity > summary.demand + summary.late_demand * (kCatchUpFactor - 1) &&
                                   (!is_behind_ || summary.mean_margin > delay / 2);
   if (!summary.suspended.empty() && (summary.late_count == 0 ? has_full_window : catches_up_quickly)) {
-    count = std::clamp(trial_size_, count, summary.suspended.size());
+    count = std::clamp(summary.has_trial ? trial_size_ : 1, count, summary.suspended.size());
     trial_size_ = count * kTrialGrowthFactor;
   }
   for (Entry* entry : Entries(summary.suspended).first(count)) {

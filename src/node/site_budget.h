@@ -99,7 +99,7 @@ class SiteBudget {
   Instant behind_time_ = kLongAgo;
   Instant arrival_time_ = kLongAgo;
   Instant shortage_time_ = kLongAgo;  // When the site itself was last known to be the bottleneck.
-  size_t trial_size_ = 1;             // How many feeds the next trial resumes.
+  size_t trial_size_ = 1;             // How many feeds the next trial resumes, if it follows a success at once.
 };
 
 // One feed's membership, for the thread of that feed.
