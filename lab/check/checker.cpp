@@ -85,25 +85,39 @@ void SubscriptionChecker::check_answer(Duration now, bool is_resolved) {
   queue_time_ = kForever;
 }
 
-void SubscriptionChecker::on_release(Duration now, std::span<const Packet* const> packets, const MediaKey& key) {
-  const Checker::VerifiedPacket* const ring = checker_.verified_packets_[feed_index_].data();
+void SubscriptionChecker::on_release(Duration now, std::span<const Packet* const> packets, const MediaKey& key,
+                                     std::vector<VerifiedRun>* runs) {
   for (size_t position = 0; position < packets.size();) {
     check_packet(now, *packets[position++], key);
     if (epoch_ == nullptr || absence_begin_) continue;
-
-    // The fast path: successors with the same slot that another subscription has verified already.
-    const Duration time = record_.get_packets()[next_index_ - 1].time;
-    uint64_t count = 0;
-    uint64_t bytes = 0;
-    for (; position < packets.size(); ++position, ++count) {
-      const Checker::VerifiedPacket& entry = ring[(next_index_ + count) % kVerifiedRingSize];
-      if (entry.time != time || !entry.matches(*packets[position], key, next_index_ + count)) break;
-      bytes += entry.payload_bytes;
-    }
-    if (count == 0) continue;
-    checker_.totals_.delivered_payload_bytes += bytes;
-    count_released(now, time, count);
+    const VerifiedRun run = find_verified_run(packets.subspan(position), key, runs);
+    if (run.count == 0) continue;
+    position += run.count;
+    checker_.totals_.delivered_payload_bytes += run.payload_bytes;
+    count_released(now, record_.get_packets()[next_index_ - 1].time, run.count);
   }
+}
+
+// The fast path: the next packets, as far as they have the slot of the last one, and another subscription has verified
+// them already.
+VerifiedRun SubscriptionChecker::find_verified_run(std::span<const Packet* const> packets, const MediaKey& key,
+                                                   std::vector<VerifiedRun>* runs) const {
+  VerifiedRun run{packets.data(), next_index_};
+  if (runs != nullptr) {
+    const auto known = std::ranges::find_if(*runs, [&](const VerifiedRun& other) {
+      return other.first_packet == run.first_packet && other.first_index == run.first_index;
+    });
+    if (known != runs->end()) return *known;
+  }
+  const Checker::VerifiedPacket* const ring = checker_.verified_packets_[feed_index_].data();
+  const Duration time = record_.get_packets()[next_index_ - 1].time;
+  for (; run.count < packets.size(); ++run.count) {
+    const Checker::VerifiedPacket& entry = ring[(next_index_ + run.count) % kVerifiedRingSize];
+    if (entry.time != time || !entry.matches(*packets[run.count], key, next_index_ + run.count)) break;
+    run.payload_bytes += entry.payload_bytes;
+  }
+  if (runs != nullptr && run.count > 0) runs->push_back(run);
+  return run;
 }
 
 void SubscriptionChecker::check_packet(Duration now, const Packet& packet, const MediaKey& key) {

@@ -54,13 +54,23 @@ class Checker {
   std::map<std::pair<size_t, size_t>, std::vector<ExcuseWindow>> network_excuses_;
 };
 
+// Consecutive packets of one release that share a slot and equal the source's.
+struct VerifiedRun {
+  const Packet* const* first_packet = nullptr;  // The element of the release.
+  PacketIndex first_index = 0;
+  uint64_t count = 0;
+  uint64_t payload_bytes = 0;
+};
+
 class SubscriptionChecker {
  public:
   // Created when the subscription is requested.
   SubscriptionChecker(Checker& checker, size_t subscription_index, Duration now);
 
   void on_verdict(Duration now, const Verdict& verdict);
-  void on_release(Duration now, std::span<const Packet* const> packets, const MediaKey& key);
+  // The outputs of one stream may share `runs` for one release and key, so that only the first compares the packets.
+  void on_release(Duration now, std::span<const Packet* const> packets, const MediaKey& key,
+                  std::vector<VerifiedRun>* runs = nullptr);
   // In place of on_release, for a `feedrelay subscribe` process, of which only the payloads are visible.
   void on_payload(Duration now, Bytes payload);
   void on_gap(Duration now, EpochId epoch, SequenceRange range);
@@ -84,6 +94,8 @@ class SubscriptionChecker {
   };
 
   void check_packet(Duration now, const Packet& packet, const MediaKey& key);
+  VerifiedRun find_verified_run(std::span<const Packet* const> packets, const MediaKey& key,
+                                std::vector<VerifiedRun>* runs) const;
   void check_takeover(Duration now, EpochId epoch, PacketIndex index);
   // Prepares for the release of packet `index`. False if it repeats or goes back.
   bool begin_release(Duration now, PacketIndex index, std::optional<EpochId> epoch);

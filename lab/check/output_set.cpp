@@ -42,6 +42,8 @@ void OutputSet::on_verdict(Duration now, const Verdict& verdict) {
 
 void OutputSet::on_release(Duration now, std::span<const Packet* const> packets, const MediaKey& key) {
   has_started_ = true;
+  runs_.clear();
+  std::vector<VerifiedRun>* const runs = outputs_.size() > 1 ? &runs_ : nullptr;
   for (Output& output : outputs_) {
     std::span<const Packet* const> released = packets;
     if (output.awaits_keyframe) {
@@ -49,7 +51,7 @@ void OutputSet::on_release(Duration now, std::span<const Packet* const> packets,
                   packets.end()};
       output.awaits_keyframe = released.empty();
     }
-    run_check(output, [&](SubscriptionChecker& checker) { checker.on_release(now, released, key); });
+    run_check(output, [&](SubscriptionChecker& checker) { checker.on_release(now, released, key, runs); });
   }
 }
 

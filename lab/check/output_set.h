@@ -60,6 +60,7 @@ class OutputSet {
 
   Checker& checker_;
   std::list<Output> outputs_;
+  std::vector<VerifiedRun> runs_;  // Of the current release.
   std::optional<Verdict> verdict_;
   std::optional<std::string> suspension_reason_;
   bool has_signal_ = true;

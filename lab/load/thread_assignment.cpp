@@ -10,6 +10,8 @@ namespace {
 
 // The timers and status messages of a subscription cost about as much as this much media.
 constexpr DataRate kFixedCost = DataRate::from_mbps(15);
+// A further output of a stream costs one check per release.
+constexpr DataRate kOutputCost = DataRate::from_mbps(1);
 // A group's share of hashing, decrypting and verifying its feed, in subscriptions.
 constexpr double kGroupCost = 1.5;
 
@@ -25,11 +27,11 @@ std::vector<size_t> assign_threads(const Plan& plan, size_t thread_count) {
   };
   std::vector<double> group_loads(plan.feeds.size() * region_count);
   for (size_t index = 0; index < plan.subscriptions.size(); ++index) {
-    if (!plan.has_own_stream(index)) continue;
     const PlannedSubscription& subscription = plan.subscriptions[index];
     const DataRate bitrate = plan.feeds[subscription.feed].bitrate;
     double& load = group_loads[get_group(subscription)];
-    load = std::max(load, kGroupCost * bitrate.to_mbps()) + (bitrate + kFixedCost).to_mbps();
+    const DataRate cost = plan.has_own_stream(index) ? bitrate + kFixedCost : kOutputCost;
+    load = std::max(load, kGroupCost * bitrate.to_mbps()) + cost.to_mbps();
   }
   std::vector<double> group_offsets(group_loads.size());
   std::exclusive_scan(group_loads.begin(), group_loads.end(), group_offsets.begin(), 0.0);
