@@ -311,6 +311,10 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
       if (time.now - listen_time > kNodeTimeout)
         conditions[feed.name].standby_loss_time = roster_.find_lost_standby(name, time.wall_time);
+    } else if (const auto outage = unreachable_times_.find(feed.venue);
+               time.now - venue->second <= venue_timeout && state == PublisherState::kNone &&
+               outage != unreachable_times_.end() && time.now - outage->second < kNodeTimeout) {
+      conditions[feed.name] = {.is_unknown = true};  // The publisher has yet to dial the ingest that has returned.
     } else if (time.now - venue->second <= venue_timeout) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;

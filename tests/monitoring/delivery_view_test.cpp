@@ -49,6 +49,19 @@ TEST_F(DeliveryViewTest, TheGapsOfAnEdgesRestartAreNoLossOfThatEdge) {
   EXPECT_THAT(list_event_names(), ElementsAre("node_unreachable", "edge_impaired"));
 }
 
+TEST_F(DeliveryViewTest, APublisherHasTimeToDialAnIngestThatHasRestarted) {
+  for (const Duration dial_time : {1s, 10s}) {
+    keepers_.erase("a-ingest");
+    run_for(5s);
+    const std::vector<PublisherStatus> publishers = std::exchange(publishers_, {});
+    start_node("a-ingest");
+    run_for(dial_time);
+    publishers_ = publishers;
+    run_for(3s);
+    EXPECT_EQ(std::ranges::count(list_event_names(), "publisher_lost"), dial_time > kNodeTimeout ? 1 : 0);
+  }
+}
+
 TEST_F(DeliveryViewTest, ALateCopyOfAnIngestsReportIsNoSilenceOfAFeedThatHasStarted) {
   publishers_[0].state = PublisherState::kStopped;
   run_for(5s);
