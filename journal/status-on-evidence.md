@@ -11,7 +11,7 @@ with `feedrelay-lab run` on three regions, with `/network` read five times a sec
 | 22 of 24 subscriptions affected, at a gateway whose region was cut off; the truth was 11 | "Unreachable from here" | `unknown`, unless the feed comes from the gateway's side of the cut |
 | `small_mtu` and `damped` for 4 s after a frozen gateway resumed, and four paths `down` for 4 s after a region's death | The sender's estimate, which serves its choice of a path | It counts only if the other end has answered since the fault began, and both have run for 8 s (3 s for `down`) |
 | "At risk" for 0.5 to 1 s when a node opened a feed, also without any fault | No packet yet | A relay gives a new feed 2 s |
-| 24 events of loss after restarts of 60 and 20 edges | Gaps that outlast the outage by the delay | None until 5 s after those gaps' slots, unless heartbeats are lost too |
+| 24 events of loss after restarts of 60 and 20 edges, and 2 after a cut of all access links | Gaps that outlast the outage by the delay | None until 5 s after those gaps' slots, unless heartbeats are lost too |
 | `publisher_lost` for 16 feeds when their ingests returned | An ingest that no publisher has dialled yet | The venue stays unreachable for up to 3 s more |
 
 One repetition on an overloaded host recorded a silent encoder at a feed's start. A sibling's late copy of an ingest's report can cause that, as a test shows, so an older report no longer replaces a

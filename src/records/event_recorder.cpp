@@ -206,17 +206,21 @@ void EventRecorder::record_edge_interruptions(const ClockReading& time, const Ne
 
 // A subscriber cannot tell which end of its link loses packets. But the links of different holders share only the edge,
 // and so does a subscriber's with the link to this gateway.
-void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& conditions) const {
+void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& conditions) {
   struct Edge {
     size_t delivering_count = 0;
     size_t failing_count = 0;
     std::set<std::string_view> failing_clients;
     bool has_own_failure = false;  // A subscriber's link to this edge has failed, and no other link of it.
   };
+  // The gaps of an edge's outage, or of a cut access link, go on for this long after its end.
+  const Duration recovery_time = activity_record_.value().silence + kEdgeRecoveryTime;
+  std::erase_if(silent_times_, [&](const auto& entry) { return time.now - entry.second > recovery_time; });
   std::map<std::string_view, Edge> edges;
   for (const auto& [series, record] : ledger_.get_current_records()) {
+    if (record->status == RecordStatus::kSilent && record->region == region_) silent_times_[series] = time.now;
     if (record->state != DeliveryState::kLastMile || record->status != RecordStatus::kOpen ||
-        record->region != region_ || !record->reason.empty()) {
+        record->region != region_ || !record->reason.empty() || silent_times_.contains(series)) {
       continue;
     }
     ++edges[record->node].failing_count;
@@ -224,10 +228,8 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     edges[record->node].has_own_failure |= !record->is_confirmed;
   }
   if (edges.empty()) return;
-  // The gaps of an edge's outage go on for the delay and the recovery after its return.
   std::set<std::string> returned_edges;
-  const Duration delay = activity_record_.value().silence;
-  for (const Record& event : ledger_.select_events(time.wall_time - delay - kEdgeRecoveryTime)) {
+  for (const Record& event : ledger_.select_events(time.wall_time - recovery_time)) {
     if (event.event == EventKind::kNodeUnreachable) returned_edges.insert(event.subject);
   }
   std::erase_if(edges, [&](const auto& entry) {

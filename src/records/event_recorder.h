@@ -66,7 +66,7 @@ class EventRecorder {
   bool has_leader_missed(const NetworkConfig& config, const EdgeSilences::Silence& silence) const;
   void record_edge_interruptions(const ClockReading& time, const NetworkConfig& config);
   void find_node_conditions(const ClockReading& time, const NetworkConfig& config, Conditions& conditions);
-  void find_impaired_edges(const ClockReading& time, Conditions& conditions) const;
+  void find_impaired_edges(const ClockReading& time, Conditions& conditions);
   void record_activity(const ClockReading& time, const NetworkConfig& config);
   void add_unobserved_conditions(const ClockReading& time, Conditions& conditions);
   void start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended);
@@ -93,7 +93,8 @@ class EventRecorder {
   // The end of the previous leader's activity, and the edges that have yet to show whether they have run since.
   WallTime unobserved_start_;
   std::set<std::string> unobserved_edges_;
-  std::set<uint64_t> own_ids_;  // Of the open events that this gateway has started.
+  std::map<SeriesKey, Instant> silent_times_;  // When each subscription was last silent, if that was recently.
+  std::set<uint64_t> own_ids_;                 // Of the open events that this gateway has started.
 };
 
 }  // namespace feedrelay

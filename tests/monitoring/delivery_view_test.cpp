@@ -62,6 +62,19 @@ TEST_F(DeliveryViewTest, APublisherHasTimeToDialAnIngestThatHasRestarted) {
   }
 }
 
+TEST_F(DeliveryViewTest, SubscribersThatReturnFromACutShowNoLossOfTheirEdge) {
+  add_subscriber("other", "b-edge");
+  run_for(3s);
+  for (const size_t index : {1U, 2U}) {
+    subscribers_[index].is_reporting = subscribers_[index].has_two_failed_edges = false;
+    start_span(subscribers_[index], DeliveryState::kLastMile);
+  }
+  run_for(10s);
+  for (const size_t index : {1U, 2U}) subscribers_[index].is_reporting = true;
+  run_for(4s);
+  EXPECT_THAT(list_event_names(), IsEmpty());
+}
+
 TEST_F(DeliveryViewTest, ALateCopyOfAnIngestsReportIsNoSilenceOfAFeedThatHasStarted) {
   publishers_[0].state = PublisherState::kStopped;
   run_for(5s);
