@@ -306,16 +306,16 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
     if (state < PublisherState::kWaiting) record_last_exit(feed.name);
     const History& history = histories_[feed.name];
     const Instant feed_time = std::max(listen_time, recorded.config_time);
+    const bool is_venue_heard = time.now - venue->second <= venue_timeout;
+    // The publisher has yet to dial an ingest that has just returned.
+    const bool awaits_publisher = state == PublisherState::kNone && unreachable_times_.contains(feed.venue) &&
+                                  time.now - unreachable_times_.at(feed.venue) < kNodeTimeout;
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
       const WallTime known_end = history.get_break_end();
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
       if (time.now - listen_time > kNodeTimeout)
         conditions[feed.name].standby_loss_time = roster_.find_lost_standby(name, time.wall_time);
-    } else if (const auto outage = unreachable_times_.find(feed.venue);
-               time.now - venue->second <= venue_timeout && state == PublisherState::kNone &&
-               outage != unreachable_times_.end() && time.now - outage->second < kNodeTimeout) {
-      conditions[feed.name] = {.is_unknown = true};  // The publisher has yet to dial the ingest that has returned.
-    } else if (time.now - venue->second <= venue_timeout) {
+    } else if (is_venue_heard && !awaits_publisher) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
       const WallTime failure_start = std::max(
@@ -324,7 +324,7 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
                                .start = std::min(failure_start, time.wall_time),
                                .backlog_time = backlog_time};
     } else if (const Instant start = std::max(feed_time, ingest_times.at(feed.venue));
-               time.now - start > kNodeTimeout) {
+               !is_venue_heard && time.now - start > kNodeTimeout) {
       const WallTime silence_start = time.to_wall_time(std::max(venue->second, start));
       conditions[feed.name] = {EventKind::kVenueUnreachable, std::max(silence_start, history.off_air_end)};
     } else {
