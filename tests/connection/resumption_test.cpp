@@ -34,11 +34,12 @@ class ResumptionTest : public testing::Test {
   }
   // Connects, and returns whether the handshake was resumed.
   bool connect_resumed(TestEndpoint& dialler, TestEndpoint& node) {
-    const EndpointCounters previous = node.get_counters();
+    const uint64_t completed_count = node.get_counters().completed_handshakes;
+    const uint64_t resumed_count = node.get_counters().resumed_handshakes;
     dialler.dial(node);
     network.run_for(1s);
-    EXPECT_EQ(node.get_counters().completed_handshakes, previous.completed_handshakes + 1);
-    return node.get_counters().resumed_handshakes > previous.resumed_handshakes;
+    EXPECT_EQ(node.get_counters().completed_handshakes, completed_count + 1);
+    return node.get_counters().resumed_handshakes > resumed_count;
   }
   void revoke_at(TestEndpoint& endpoint, const TestEndpoint& revoked) {
     endpoint.endpoint->set_revoked_serials(network.get_time(), {revoked.credentials.get_identity().serial});

@@ -18,6 +18,7 @@ class RecordCompletenessTest : public DeliveryRecordsTest {
   }
   // Only the gateways of region b run meanwhile, and no more often than a pause allows.
   void run_region_alone(Duration duration) {
+    for (Subscriber& subscriber : subscribers_) subscriber.is_reporting = false;
     for (const Instant end = now_ + duration; now_ < end; now_ += 1s) {
       for (const char* name : {"b-gateway-0", "b-edge"}) keepers_.at(name).review(get_time(), {}, false);
       for (const Message& message : std::exchange(messages_, {})) {
@@ -46,7 +47,6 @@ TEST_F(RecordCompletenessTest, ARequestedCheckpointBringsTheRunningTotalsOfEvery
 }
 
 TEST_F(RecordCompletenessTest, ARegionThatEvictsUnarchivedRecordsRecordsTheirLoss) {
-  subscribers_.clear();
   const WallTime cut_time = get_time().wall_time;
   run_region_alone(25h);
   run_for(15s);
@@ -56,7 +56,6 @@ TEST_F(RecordCompletenessTest, ARegionThatEvictsUnarchivedRecordsRecordsTheirLos
 }
 
 TEST_F(RecordCompletenessTest, AShorterCutLosesNoRecord) {
-  subscribers_.clear();
   run_region_alone(23h);
   run_for(15s);
   EXPECT_EQ(count_loss_records(), 0);
