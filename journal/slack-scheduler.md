@@ -19,6 +19,18 @@ to 620,000 packets per run. They give the packets missed, and the most subscript
 The parts of one row were not measured separately. In seed 1000000, one edge's deficit is about 14%, because `throttle_cpu` takes
 its share of a sample of 2 s.
 
+`edge-crash-on-busy-edges` suspended too many subscriptions in 7 of 60 seeds at 7e57dec, and now in none of 138.
+
+A model-run test with 150 random CPU shortages (30.0 million packets) missed 8,961 packets against 430,205 at 7e57dec, and suspended 1.50 million against 1.31.
+In 12 of them 7e57dec lost nothing, because the shortage ended with the delay's last part, and this design suspends. That is the price of the floor.
+Since then, a suspended feed that resumes before its held packets run out loses nothing, which removed one of those cases and shortened others.
+
+## `site-surge` on real processes
+
+Its misses were not a lack of backpressure. It passed on one idle 32-core host (1,229,883,452 packets). On another, with the new scheduler, all 1,814,794
+misses fell on ten instants, each a keyframe of the most popular feed, while the load generator's timers were 25 ms late. That feed's 250 sites with 3,000
+outputs shared about 1.5 threads, and each output compared all 504 packets. The lab now compares a release once per site, and spreads the outputs over its threads.
+
 ## Decisions
 
 **Shedding has two stages.** After four ticks of lag a node marks what does not fit. Marked subscriptions are asked to move, and
