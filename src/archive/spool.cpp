@@ -23,6 +23,8 @@ constexpr Duration kDiscardAlarmHoldTime = 10min;
 constexpr Duration kAbandonInterval = 1min;
 constexpr Duration kFullAlarmHoldTime = 2s;
 constexpr Duration kStallTimeout = 2s;
+// A publisher that has started passes on its first input within this time, whether or not an ingest answers.
+constexpr Duration kMaxFirstInputDelay = 2s;
 // Above the longest lead of a standby's input.
 constexpr Duration kMaxAheadTime = 1min;
 // The resolution of the save lag.
@@ -174,6 +176,7 @@ void Spool::release_end(EpochId epoch) {
 }
 
 void Spool::run_completions(Instant now, WallTime wall_time) {
+  start_time_ = std::min(start_time_, now);
   disk_.run_completions(now);
   has_adopted_ = log_.is_open() && record_file_.is_loaded() && links_.is_loaded();
   if (has_adopted_) adopt_recovered_epochs(now, wall_time);
@@ -474,6 +477,13 @@ RangeSet Spool::select_overdue_pending(Instant now, EpochId epoch) const {
   return select_unsaved(epoch, log_.get_pending({feed_, epoch}).get_intersection({{0, newest->range.end}}));
 }
 
+// The end of an earlier publisher's epoch tells a replay that this host has nothing later, unless an offer names it.
+bool Spool::may_have_unoffered_input(Instant now) const {
+  if (publication_ == nullptr || !publication_->stamped_epoch || is_finished_) return false;
+  if (current_epoch_) return provisional_clock_.has_value();
+  return now < start_time_ + kMaxFirstInputDelay || publication_->waiting_epoch;
+}
+
 // No archive gets a packet whose timestamp may still change, here or after a crash. Only a disk that hangs is not
 // waited for, because the packets may have no other copy than in memory.
 OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const {
@@ -494,8 +504,9 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
     if (is_tentative(epoch)) offered.marks->merge({.role = EpochRole::kPending});
   }
   offered.clock_time = marks_.read_epoch_clock(now, epoch, get_timestamp_correction(epoch));
-  if (offered.marks && log_.has_incomplete_segments() && !added_epochs_.contains(epoch)) {
-    offered.marks->has_ended = false;  // The unread segments may hold more of it.
+  if (offered.marks && !added_epochs_.contains(epoch) &&
+      (log_.has_incomplete_segments() || may_have_unoffered_input(now))) {
+    offered.marks->has_ended = false;  // The unread segments may hold more of it, or an unknown epoch may follow it.
   } else if (offered.marks) {
     offered.marks->first_unsaved = offered.first_unsaved;
   }

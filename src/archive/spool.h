@@ -29,7 +29,10 @@ class Spool {
   void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   void add_tentative_packet(const PacketHeader& header, Bytes payload) { tentative_.add_packet(header, payload); }
   // No packet follows.
-  void finish() { marks_.end_epoch(); }
+  void finish() {
+    marks_.end_epoch();
+    is_finished_ = true;
+  }
   // Two archives have synced the end of `epoch`.
   void release_end(EpochId epoch);
   RangeSet select_unsaved(EpochId epoch, const RangeSet& ranges) const;
@@ -90,6 +93,7 @@ class Spool {
   bool is_own(EpochId epoch) const { return publication_ != nullptr && publication_->epochs.contains(epoch); }
   EpochRecord get_record(EpochId epoch) const;
   OfferedEpoch describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const;
+  bool may_have_unoffered_input(Instant now) const;
   std::vector<EpochId> list_earlier_epochs() const;
   void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
@@ -134,6 +138,8 @@ class Spool {
   SegmentLog log_;
   TentativeEpochs tentative_;
   bool has_adopted_ = false;
+  bool is_finished_ = false;
+  Instant start_time_ = kNever;                        // Of the first run_completions.
   std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.
   EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
 

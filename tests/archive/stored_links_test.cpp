@@ -86,6 +86,20 @@ TEST_F(StoredLinks, AReplacedDiskGetsTheLineageFromItsPeer) {
   EXPECT_EQ(read_stored_marks(0, link.epoch).link.value().parent, link.parent);
 }
 
+TEST_F(StoredLinks, ARestartEndsTheEarlierEpochOnlyOnceItHasOfferedItsFirstInputOrHasNone) {
+  publisher_.start();
+  for (const bool has_input : {true, false}) {
+    const EpochId epoch = link_epoch(3).epoch;
+    publish(100);
+    restart_publisher();
+    EXPECT_FALSE(read_stored_marks(0, epoch).has_ended);
+    if (has_input) publisher_.publish({1, 0}, 900ms);
+    cluster_.run_for(has_input ? 500ms : 1500ms);
+    EXPECT_TRUE(read_stored_marks(0, epoch).has_ended);
+    EXPECT_EQ(read_stored_marks(0, publisher_.epoch).is_offered, has_input);
+  }
+}
+
 TEST_F(StoredLinks, ARestartKnowsTheSpoolsIdAndPosition) {
   publisher_.start();
   const EpochLink link = link_epoch(3);
