@@ -418,10 +418,11 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
   const bool is_degraded =
       now - degraded_since_ > degraded_after || paths_.get_best_path().get_state() == PathState::kSmallMtu;
   // A subscriber with a guarantee has been admitted here, so only the cause of its own lag concerns it.
-  const bool is_overloaded = connection_.get_peer().is_node ? scheduler_.lacks_capacity() || scheduler_.has_lag(now) ||
-                                                                  !scheduler_.has_time_for_another_stream()
-                             : is_guaranteed_ ? scheduler_.is_overloaded() || scheduler_.has_lag(now)
-                                              : scheduler_.lacks_capacity();
+  const bool is_overloaded =
+      connection_.get_peer().is_node
+          ? scheduler_.lacks_capacity() || scheduler_.has_lag(now) || !scheduler_.has_time_for_another_stream()
+      : is_guaranteed_ ? scheduler_.is_overloaded() || scheduler_.has_lag(now) || scheduler_.exceeds_measured_uplink()
+                       : scheduler_.lacks_capacity();
   const LinkCondition condition = scheduler_.is_draining()                          ? LinkCondition::kDraining
                                   : is_overloaded || scheduler_.has_late_input(now) ? LinkCondition::kOverloaded
                                   : is_degraded                                     ? LinkCondition::kDegraded

@@ -83,6 +83,8 @@ class Scheduler {
   bool lacks_capacity() const { return is_node_full_ || is_overloaded() || (is_late() && !is_pacing()); }
   // True while the links lag by more than a tick for lack of capacity, and until their peers have regained that.
   bool has_lag(Instant now) const { return now - lag_time_ < kLagMemory; }
+  // True from the loss that shows a full uplink. That loss comes before any lag, and peers would blame their links.
+  bool exceeds_measured_uplink() const { return is_uplink_measured_ && demand_ > uplink_rate_; }
   // True while the input is late, and for a moment afterwards: the peers' reaction to the lateness is still to come.
   bool has_late_input(Instant now) const { return now - late_input_time_ < kLateInputMemory; }
   // True while it is late with its input, overloaded or nearly so, and for some seconds afterwards. It then spends no
