@@ -221,6 +221,8 @@ std::vector<PeerId> LoadShedder::apply_limit() {
     set_served(subscription, load <= limit_);
     changed_peers.push_back(key.peer);
   }
+  FEEDRELAY_CHECK(
+      std::ranges::is_partitioned(subscriptions_, [](const auto& entry) { return entry.second.is_served; }));
   return changed_peers;
 }
 

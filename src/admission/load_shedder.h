@@ -14,8 +14,8 @@ namespace feedrelay {
 
 // The served subscriptions are always the first ones by rank, up to a limit on their declared bitrates. Only an
 // overloaded worker lowers that limit, to what it was seen to serve. Utilization raises it again, in the same steps in
-// which it admits newcomers. A subscription that is shed keeps its claim and is asked to move. It takes spare capacity
-// until its packets run out, and only then is it suspended. journal/overload.md has the measurements.
+// which it admits newcomers. A subscription that is shed keeps its claim and is asked to move. The scheduler goes on
+// serving it until the slack reaches its floor. journal/slack-scheduler.md has the measurements.
 class LoadShedder {
  public:
   struct Key {

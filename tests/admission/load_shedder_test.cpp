@@ -74,6 +74,24 @@ TEST_F(LoadShedderTest, ResumesAllWithinASecondOfTheCapacitysReturn) {
   EXPECT_FALSE(shedder_.is_saturated());
 }
 
+TEST_F(LoadShedderTest, OnlyStreamsAreShedWhileTheirFeedStaysOpen) {
+  // The feed is half of the load, so a tenth of that is a fifth of the streams. Another 5% are for catching up.
+  shedder_.update(now_, {.cpu_utilization = 1, .served_fraction = 0.902, .feed_cost = kCount});
+  EXPECT_EQ(count_served(), 76);
+}
+
+TEST_F(LoadShedderTest, AStarvedSubscriptionIsShedWithAllBehindIt) {
+  shedder_.update(now_, {.cpu_utilization = 1, .starved_rank = make_key(60).rank});
+  EXPECT_EQ(count_served(), 60);
+  EXPECT_FALSE(shedder_.is_served(make_key(60)));
+}
+
+TEST_F(LoadShedderTest, ALagStopsNewcomersAndMoves) {
+  shedder_.update(now_, {.cpu_utilization = 0.5, .has_lag = true});
+  EXPECT_EQ(count_served(), kCount);
+  EXPECT_EQ(shedder_.get_room_for_moves(), DataRate{});
+}
+
 TEST_F(LoadShedderTest, PriorityPrecedesAdmissionTime) {
   capacity_ = 50;
   run_for(3s);
