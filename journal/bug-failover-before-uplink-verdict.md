@@ -12,5 +12,6 @@ subscriber blamed its own link. It now also reports one while its demand exceeds
 | Before | 6 | 1,529 |
 | After | 3 | 67 |
 
-Subscribers still move in the 0.6 s that the measurement takes, and can leave the edges unbalanced. An edge then suspends up to
-0.2 s earlier than an even split would need, as in seed 1000002.
+Still open, in seed 1000002: the measurement takes up to 1.3 s, in which subscribers move and unbalance the edges. The fuller
+edge sheds, and then raises its limit to 116 Mbit/s on a link of 80 while its subscribers have little margin. They lose
+another 23%, 28 of them fail over to the other edge, and 50 packets are missed.

@@ -42,3 +42,10 @@ batch and keeps a part. Those drops still look like path loss.
 
 `CpuQuota` reads cgroup v1 and v2. It bounds the number of workers, and an edge reports the used share of the quota as its
 host's load. Its tests use copies of the kernel's files, not a real control group.
+
+## Whole networks over veth
+
+`tests/independent/test_namespaces.py` polices client hosts to 40% of their feeds for 10 s. With two of five hosts policed, the code
+before and after receiver credit both pass, with about 124,000 packets on time. With six of seven, both fail: single runs had 45 and 51 false
+`uplink_saturated` events, and missed 1,077 and 2,603 packets. Of the latter, 2,084 were the healthy host's. The uplink meter takes
+loss at most of its sites for its own. False warnings of a small MTU did not occur in either.
