@@ -35,3 +35,36 @@ probes of their searches filled the queue by themselves, and the site received n
 | **Limit only the feeds that are ahead of the median** | Chosen |
 | Suspend until the others have 3% of headroom | At 93% it suspended two feeds, and resumed one of them. The measurement is not that exact |
 | Multiply the size of a trial after 0.3 s without lag | The trial feed had not begun to lag yet, so five feeds were resumed on a link for two |
+| Suspend at a quarter of the delay, or at a fifth | `site-stays-behind` suspended feeds just as its shortage ended, and 2 of 16 seeds failed. With a sixth, 0 of 24 did |
+| Leave a feed that falls behind alone to its own link's credit | Other links kept the queue, and it starved: 2 of 20 seeds at 93% missed 4,932 packets. With a guaranteed rate, one missed 14 |
+
+## Results
+
+Seeds 6000 to 6019, which guided no fix:
+
+| Shortage | Failed seeds | Missed | On time |
+|---|---|---|---|
+| `site-stays-behind` | 0 | 0 | 6,866,528 |
+| 93% for 26 s, behind a queue of 3 s | 0 | 0 | 7,532,755 |
+| The same behind 50 ms | 0 | 0 | 7,500,140 |
+| 60% for 10 s, behind 3 s | 0 | 0 | 3,600,759 |
+| The same behind 50 ms | 4 | 1,332 | 3,495,439 |
+
+Seeds 5000 to 5019 failed once in each row but the third, which they did not run, just before the last change.
+
+A real `subscribe` behind `tbf`, in one run each: at 93% for 35 s, seven feeds had all 12,880 packets each. At 60% for 12 s, four had all 6,440.
+
+## What it does not replace
+
+| Mechanism | Without it |
+|---|---|
+| `CatchUpPacer` | `edge-cut-on-narrow-access-link` failed 6 of 50 seeds in place of 1. Seven other scenarios did not get worse. It acts before the first report, and on queues too short for credit |
+| `EdgeFallback` | No change in four seeds of `lossy-sites-spread-over-edges`. It stays, because it also returns healthy subscribers to their edges ([fan-out](fan-out.md#moves-that-were-never-undone)), which credit does not, and which only a large run can check |
+
+## Open
+
+- A host that releases late but reads all of its input shows no lag, so nothing is suspended (`scenarios/shortage/site-short-of-cpu.toml`).
+  Late releases alone are no evidence: a hypervisor's stalls cause them too, and suspensions would not end those.
+- Behind a short queue, the search that rules out the edges runs under heavy loss, and can cost the first feeds packets.
+- A suspended feed stops at its first hole, so a later one can play on for up to 2 s.
+- With a delay of 1.5 s and 30% of the capacity, the measurement is too short, and too many feeds are suspended.
