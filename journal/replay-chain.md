@@ -53,6 +53,7 @@ The window is 40 s instead of 10 s, which costs the memory. The code is not shor
 - A range that ends in a dropout of 0.6 s has no anchor after it. Only a test on real processes showed that; its 150 packets were named, with status 4.
 - The lag of a later copy looked like a pause at an exact join, and made the dead parent's unsaved tail a gap.
 - An exact link to an empty epoch hid the break before that epoch, so a tail of 13 packets was named. An independent model-run check found it, in one of 106 fault runs.
+- Old epochs without a cut were first returned whole. A killed publisher's spool ends with packets that never aired, so 12 payloads came twice where `7e57dec` returned them once. The position of such a join is now derived from the two ends.
 - The first 1,000 fresh seeds of the model failed 13 times: a swapped last packet, equal timestamps across a restart, and three overlapping epochs without links. The next 2,100 passed.
 
 ## Changed answers

@@ -61,6 +61,7 @@ class ChainBuilder {
         node.segment.join = previous->segment.join;
         node.segment.lag = node.segment.join == EpochJoin::kExact ? node.segment.lag + previous->segment.lag : 0s;
       }
+      node.segment.is_join_unrecorded = previous != nullptr && is_join_unrecorded(*previous, node);
       chain_.segments.push_back(node.segment);
       previous = &node;
     }
@@ -92,6 +93,21 @@ class ChainBuilder {
   }
   Duration get_lag(const Node& child) const {
     return child.link->clock_offset + timeline_.get_shift(child.id) - timeline_.get_shift(child.link->parent->epoch);
+  }
+
+  // The epochs of one spool have the same input, and so no copies of each other's packets.
+  bool is_join_unrecorded(const Node& previous, const Node& node) const {
+    const std::optional<EpochMarks>& marks = node.epoch->knowledge.marks;
+    if (node.link->parent || (marks && marks->link) ||
+        node.segment.start_time > previous.segment.end_time + kMaxInputLag)
+      return false;
+    std::optional<EpochId> predecessor = marks ? marks->predecessor : std::nullopt;
+    for (size_t rank = timeline_.get_rank(node.id); predecessor && rank-- > timeline_.get_rank(previous.id);) {
+      if (nodes_[rank].id != *predecessor) continue;
+      if (nodes_[rank].id == previous.id) return false;
+      predecessor = nodes_[rank].epoch->knowledge.marks.value_or(EpochMarks{}).predecessor;
+    }
+    return true;
   }
 
   void define_segment(Node& node) const {

@@ -56,10 +56,37 @@ ReplayAssembler::Window& ReplayAssembler::get_window(size_t part_index) {
 }
 
 void ReplayAssembler::add_run(size_t part_index, PacketRun run) {
+  if (!join_run_ || part_index >= segment_count_) return append_run(part_index, std::move(run));
+  const SequenceRange range = join_run_->get_range();
+  if (run.get_range().begin != (range.is_empty() ? parts_[part_index].first_sequence : range.end)) {
+    resolve_join(part_index);
+    return append_run(part_index, std::move(run));
+  }
+  join_run_->append(run);
+  if (join_run_->get_range().get_size() >= UnrecordedJoin::kMaxPacketCount) resolve_join(part_index);
+}
+
+void ReplayAssembler::resolve_join(size_t part_index) {
+  PacketRun run = *std::exchange(join_run_, std::nullopt);
+  const SequenceRange originals = std::exchange(join_, std::nullopt)->find_overlap(run);
+  append_run(part_index, std::move(run), originals);
+}
+
+void ReplayAssembler::append_run(size_t part_index, PacketRun run, SequenceRange originals) {
   const ReplayPart& part = parts_[part_index];
   Window& window = get_window(part_index);
   const uint64_t run_number = window.dropped_run_count + window.runs.size();
+  const bool precedes_join = part_index + 1 < segment_count_ && parts_[part_index + 1].is_join_unrecorded;
+  const Sequence end = part.packets.get_bounds().end;
   for (const PacketRecord record : window.runs.emplace_back(std::move(run))) {
+    if (!originals.is_empty()) {
+      steps_.push_back({.kind = Step::Kind::kDuplicate,
+                        .part_index = part_index,
+                        .record = record,
+                        .original_part_index = part_index - 1,
+                        .original_sequence = originals.begin++});
+      continue;
+    }
     ReplayPacket packet{.record = record,
                         .part_index = part_index,
                         .time = record.timestamp + part.shift,
@@ -76,11 +103,15 @@ void ReplayAssembler::add_run(size_t part_index, PacketRun run) {
       }
     }
     window.last_read = window.packets.emplace_back(packet);
+    if (precedes_join && record.sequence + UnrecordedJoin::kMaxPacketCount >= end)
+      (join_ ? *join_ : join_.emplace()).add_earlier_packet(packet);
   }
 }
 
 void ReplayAssembler::end_part(size_t part_index) {
   Window& window = get_window(part_index);
+  if (join_run_ && part_index < segment_count_) resolve_join(part_index);
+  if (join_ && part_index < segment_count_) join_run_.emplace();
   has_part_ended_[part_index] = true;
   window.has_ended = part_index + 1 >= segment_count_;
   if (!window.has_ended) ++window.part_index;

@@ -6,6 +6,7 @@
 
 #include "archive/replay_plan.h"
 #include "archive/side_placement.h"
+#include "archive/unrecorded_join.h"
 
 namespace feedrelay {
 
@@ -22,7 +23,7 @@ class ReplayAssembler {
     bool follows_cut = false;
     bool is_estimated = false;  // As in Placement.
     AlternateReason reason = AlternateReason::kOtherStream;
-    // Of kDuplicate: the packet that an earlier kPacket has returned in its place.
+    // Of kDuplicate: the packet that a kPacket returns in its place.
     size_t original_part_index = 0;
     Sequence original_sequence = 0;
   };
@@ -57,6 +58,9 @@ class ReplayAssembler {
   };
 
   Window& get_window(size_t part_index);
+  // `originals` are the previous segment's packets that `run` begins with.
+  void append_run(size_t part_index, PacketRun run, SequenceRange originals = {});
+  void resolve_join(size_t part_index);
   void release_packets();
   std::optional<size_t> prepare_steps();
   bool open_side_range(WallTime horizon);
@@ -70,6 +74,8 @@ class ReplayAssembler {
   const ReplayParts& parts_;
   size_t segment_count_ = 0;
   Window chain_;
+  std::optional<UnrecordedJoin> join_;  // Before the segment that is being read, or before the next one.
+  std::optional<PacketRun> join_run_;   // The start of the segment after `join_`, while that is unresolved.
   std::list<Window> sides_;             // By part index.
   std::deque<size_t> waiting_indexes_;  // Of the side ranges that are not open yet, by start time.
   std::vector<bool> has_part_ended_;

@@ -117,6 +117,7 @@ ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline
     part.first_sequence = std::max(segment.packets.begin, epochs.at(part.stream).published.begin);
     part.join = segment.join;
     part.lag = segment.lag;
+    part.is_join_unrecorded = segment.is_join_unrecorded;
     if (!part.packets.is_empty()) parts.push_back(std::move(part));
   }
   for (const SideRange& side : chain.side_ranges) {

@@ -17,6 +17,7 @@ struct ReplayPart {
   // Of a segment.
   Sequence first_sequence = 0;
   EpochJoin join = EpochJoin::kNewStream;
+  bool is_join_unrecorded = false;
   Duration lag{};
   std::optional<SideRange> side;
 };

@@ -617,6 +617,18 @@ TEST_F(ReplayCompleteness, ASuccessorThatBeginsWithALateCopyOfThePreviousEndRepe
   expect_replay({kFeed}, true, "0-349");
 }
 
+TEST_F(ReplayCompleteness, AHandoverWithoutALinkRepeatsNoneOfThePredecessorsLastPayloads) {
+  standby_.start();
+  publish(200);
+  times_.resize(150);
+  cluster_.run_for(50ms);
+  publish({&standby_}, 200);
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-349");
+  EXPECT_EQ(replay_payloads(cluster_).result->duplicate_count, 50U);
+}
+
 TEST_F(ReplayCompleteness, TheLagOfALaterCopyAtAnExactJoinIsNoPause) {
   standby_.start();
   publish(200);
