@@ -119,6 +119,7 @@ class Scheduler {
 
   // Below this, a late poll is one that the host has batched with others.
   static constexpr double kFullUtilization = 0.97;
+  static constexpr Duration kReviewInterval = 100ms;
   static constexpr Duration kLateInputMemory = 500ms;
   static constexpr Duration kLagMemory = 500ms;
   static constexpr Duration kShortageMemory = 2500ms;
@@ -132,7 +133,7 @@ class Scheduler {
     std::unique_ptr<FeedOutput> output;
     Instant last_stream_time;
     uint64_t announced_version = 0;
-    double received_bytes = 0;  // Of the feed, at the last review.
+    FeedCounters counters;  // Of the feed, at the last review.
   };
   using Timer = std::pair<Instant, uint64_t>;
   using LinkQueue = absl::btree_map<LinkSender::QueueKey, LinkSender*>;

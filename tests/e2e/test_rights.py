@@ -285,7 +285,6 @@ def test_crashed_node_dumps_no_core(network, tmp_path):
     def enable_core_dumps():
         limit = resource.getrlimit(resource.RLIMIT_CORE)[1]
         resource.setrlimit(resource.RLIMIT_CORE, (limit, limit))
-        signal.signal(signal.SIGQUIT, signal.SIG_DFL)  # A shell's background job ignores it.
 
     process = subprocess.Popen(
         [FEEDRELAY, "relay", "--config", network.config_path, "--node", "edge-1"],
@@ -294,5 +293,5 @@ def test_crashed_node_dumps_no_core(network, tmp_path):
     )
     network.processes["edge-1"] = process
     wait_until(lambda: network.fetch_admin_page("edge-1", "/metrics"), "edge-1 serves metrics")
-    process.send_signal(signal.SIGQUIT)
+    process.send_signal(signal.SIGABRT)
     assert os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT).si_code == os.CLD_KILLED
