@@ -100,11 +100,13 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   if (sample.slack && policy_.is_last_hop) *sample.slack -= 2 * input_wait_;
   meter_.record_sample(now, sample);
   if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
+  // A link that is far below its floor and falls further, while it waits behind better ranks.
   const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
     const LinkSender& link = *entry.second;
-    return link.is_guaranteed_ && link.get_frontier() - link.slack_floor_ * 2 / 3 < now &&
-           now - link.enqueue_time_ > 2 * tick_period_;
+    return link.is_guaranteed_ && now - link.enqueue_time_ > tick_period_ / 2 &&
+           link.get_frontier() - now <= std::min(link.reviewed_margin_, link.slack_floor_ * 2 / 3);
   });
+  for (LinkSender* link : links) link->reviewed_margin_ = link->get_frontier() - now;
   starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;
   if (is_late())
     spdlog::trace("slack {:.0f} ms above the floor, lag {:.0f} ms, input wait {:.0f} ms, served fraction {:.2f}",

@@ -97,8 +97,9 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
 void RangeScheduler::review_handover(const Review& review, const SourceRating* current) {
   const SourceRating* previous = review.find_rating(previous_);
   const Instant missing_slot = review.now + review.margin;
+  // An overloaded upstream has no spare capacity for the repairs of a peer that has left it.
   if (previous != nullptr && current != nullptr && previous->has_supply() && missing_slot < handover_slot_ &&
-      missing_slot >= hedge_end_ && !(review.is_overdue && previous->cost >= current->cost + kFailedPenalty))
+      missing_slot >= hedge_end_ && !(review.is_overdue && (previous->cost >= current->cost + kFailedPenalty || previous->is_overloaded())))
     return;
   previous_ = nullptr;
   handover_slot_ = kLongAgo;
