@@ -349,7 +349,8 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
       return left->get_header().sequence < right->get_header().sequence;
     };
     const Packet* oldest = is_repair ? *std::min_element(part.begin(), part.end(), is_older) : part.front();
-    const Duration margin = batch.epoch->get_slot(*oldest) - now;
+    // The repair rounds of a late worker wait for turns, and take about twice as long.
+    const Duration margin = (batch.epoch->get_slot(*oldest) - now) / (scheduler_.is_late() ? 2 : 1);
     redundancy_.protect_packets(
         now, {.packets = part,
               .path_index = path_index,

@@ -10,6 +10,8 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kDecayTime = 1s;
+// A worker that only just keeps up would stay at the floor, where a few lost repairs cost a packet.
+constexpr double kFloorCapacityShare = 0.95;
 // In seconds of input wait per second.
 constexpr double kMinCatchUpRate = 0.1;
 // A worker that kept up before a stall gets twice as long to read what has arrived, and what its peers send in
@@ -76,6 +78,7 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   const bool has_lost_slack = lag_ > sample.max_lag || is_at_floor_;
   served_fraction_ =
       has_lost_slack && !is_catching_up && required_bytes > 0 ? done_bytes / required_bytes : WorkerLoad::kNotMeasured;
+  if (is_at_floor_) served_fraction_ *= kFloorCapacityShare;
   // Input that is late below the floor refutes that estimate: messages take the time, and shedding has freed too
   // little.
   if (served_fraction_ != WorkerLoad::kNotMeasured && sample.slack && *sample.slack < 0s &&
