@@ -61,6 +61,15 @@ made repair rounds so long that single packets were missed with 1 s of slack, so
 decide between the most and the least popular feed, so only seconds count, and then the number of subscriptions. That number changes with every move, and
 two feeds displaced each other three times in a second until it was frozen. A resumed feed fetched 2.5 s of backlog, which was the next overload.
 
+**The floor needs real repair rounds.** Single packets were still missed near it, in `small-cpu-shortage` from seed 1000000. Each row adds to those above it.
+
+| Change | Seeds that fail |
+|---|---|
+| None | 6 of 21, two of them by hundreds of packets |
+| A link starves if it falls further below its floor, and not only if it gets no turn | 4 of 21 |
+| A cut at the floor keeps 5% more, and a late worker copies its repairs sooner | 3 of 24 |
+| A late worker's progress message settles the batch that it ends, and not only the one before | 0 of 24, with 29 to 48% suspended |
+
 ## Wrong guesses
 
 - That the allowance for a stall's aftermath could go, since reading input now counts as work. Messages do not, and gateways

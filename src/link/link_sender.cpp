@@ -429,7 +429,9 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
                                   : is_degraded                                     ? LinkCondition::kDegraded
                                                                                     : LinkCondition::kGood;
   overload_interval_ = condition == LinkCondition::kOverloaded ? choose_overload_interval(now) : 0s;
-  return {.settle_time = paths_.get_settle_time(now, path_index, load_),
+  // A late worker's next message is a whole turn away, which costs more than a needless repair of a reordered packet.
+  const bool settles_at_once = scheduler_.is_late() && paths_.get_count() == 1;
+  return {.settle_time = settles_at_once ? 0s : paths_.get_settle_time(now, path_index, load_),
           .interval = get_announced_interval(),
           .condition = condition,
           .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),

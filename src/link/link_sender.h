@@ -139,7 +139,7 @@ class LinkSender {
   Instant next_slot_;            // Of the most urgent packet, while the link is queued.
   Instant fresh_slot_ = kNever;  // Of the last fresh packet that was sent.
   Duration slack_floor_{};
-  Duration reviewed_margin_{};  // Of its frontier, at the last review.
+  Duration reviewed_margin_{};       // Of its frontier, at the last review.
   Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
   QueueKey queue_key_;
   Instant enqueue_time_ = kNever;  // Since when it has waited for a turn.

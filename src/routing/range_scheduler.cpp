@@ -99,7 +99,8 @@ void RangeScheduler::review_handover(const Review& review, const SourceRating* c
   const Instant missing_slot = review.now + review.margin;
   // An overloaded upstream has no spare capacity for the repairs of a peer that has left it.
   if (previous != nullptr && current != nullptr && previous->has_supply() && missing_slot < handover_slot_ &&
-      missing_slot >= hedge_end_ && !(review.is_overdue && (previous->cost >= current->cost + kFailedPenalty || previous->is_overloaded())))
+      missing_slot >= hedge_end_ &&
+      !(review.is_overdue && (previous->cost >= current->cost + kFailedPenalty || previous->is_overloaded())))
     return;
   previous_ = nullptr;
   handover_slot_ = kLongAgo;
@@ -295,11 +296,13 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
 
 void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
   Offer offer{is_suspended_ ? 0 : Offer::kNoSupply};
-  if (chosen != nullptr && chosen->get_shortage() != Shortage::kNone)
+  // The next source may be as slow, and not have said so yet. So the reason lasts while the feed stays late.
+  if (chosen != nullptr && chosen->get_shortage() != Shortage::kNone) {
     upstream_shortage_ = {chosen->get_shortage(), review.now};
-  // The next source may be as slow, and not have said so yet. The packets that are late still have that reason.
-  if (review.now - upstream_shortage_.second <= (is_late_ ? get_delay() : 0s))
-    offer.shortage = upstream_shortage_.first;
+  } else if (!is_late_ || review.now - upstream_shortage_.second > get_delay()) {
+    upstream_shortage_.first = Shortage::kNone;
+  }
+  offer.shortage = upstream_shortage_.first;
   if (chosen != nullptr) {
     // A silent link may share the fault of the peer that asks.
     offer.penalty = std::min(chosen->penalty | (chosen->state.is_silent ? Offer::kUntested : 0), Offer::kNoSupply);
@@ -373,6 +376,7 @@ Duration RangeScheduler::get_update_interval() const {
 
 void RangeScheduler::stop(Instant now) {
   cancel_pulls(now);
+  upstream_shortage_.first = Shortage::kNone;
   feed_.set_offer({Offer::kUntested});
 }
 
