@@ -20,7 +20,8 @@ constexpr Duration kReplayEndAllowance = 2s;  // From the slot of the last packe
 bool touches_saving(const Plan& plan, const PlannedEvent& event, size_t feed_index) {
   if (event.action == Action::kDamageDisk) return true;
   if (event.limits_cpu())
-    return event.target.kind == TargetKind::kArchive || plan.count_targeted_publishers(event, feed_index) > 0;
+    return event.target.kind == TargetKind::kArchive ||
+           (event.reduces_cpu() && plan.count_targeted_publishers(event, feed_index) > 0);
   if (!event.is_link_fault() && !event.stops_process() && !event.pauses_process()) return false;
   const Target& target = event.target;
   const size_t venue = plan.feeds[feed_index].venue;

@@ -78,7 +78,7 @@ bool has_recent_fault(const Plan& plan, Duration time) {
 bool have_gateways_lost_cpu(const Plan& plan, size_t region, Duration time) {
   std::set<size_t> gateways;
   for (const PlannedEvent& event : plan.events) {
-    if (!event.limits_cpu() || time < event.time || time - 2 * plan.scenario.delay > event.get_end_time()) continue;
+    if (!event.reduces_cpu() || time < event.time || time - 2 * plan.scenario.delay > event.get_end_time()) continue;
     for (const size_t node : event.nodes) {
       if (plan.nodes[node].role == Role::kGateway && plan.nodes[node].region == region) gateways.insert(node);
     }

@@ -165,6 +165,7 @@ struct Event {
     return std::any_of(link.begin(), link.end(), [](const auto& value) { return value.has_value(); });
   }
   bool limits_cpu() const { return action == Action::kThrottleCpu || action == Action::kSteal; }
+  bool reduces_cpu() const { return action == Action::kSteal || (action == Action::kThrottleCpu && percent < 100); }
   bool pauses_process() const { return action == Action::kPause || action == Action::kStall; }
   // Whether a path target covers the paths between two regions.
   bool covers_regions(size_t first, size_t second) const {
