@@ -37,6 +37,7 @@ TEST_F(LoadMeterTest, MeasuresTheServedFractionAfter300Milliseconds) {
   EXPECT_GE(meter_.get_served_fraction(), 1);
   run_for(101ms, Backlog::kCpu, 0);
   EXPECT_NEAR(meter_.get_served_fraction(), 0, 0.01);
+  *sample_.slack += 2s;
   run_for(4s, Backlog::kCpu, 0.6);
   EXPECT_NEAR(meter_.get_served_fraction(), 0.6, 0.01);
   EXPECT_FALSE(meter_.is_uplink_limited());

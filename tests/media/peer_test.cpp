@@ -264,7 +264,7 @@ TEST(SrtInput, MarksAnOverflowIfItsConnectionBreaksAroundAStall) {
   EXPECT_THAT(recorder.overflow_indexes, testing::Contains(1));
 }
 
-// An open bug: each connection numbers its packets from a random start.
+// Each connection numbers its packets from a random start.
 TEST(SrtInput, ReportsALossOfUnknownSizeBetweenTwoConnections) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(format_srt_url(port, "mode=listener"));
