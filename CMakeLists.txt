@@ -30,10 +30,6 @@ find_package(GTest REQUIRED)
 enable_testing()
 include(cmake/modules.cmake)
 
-# Each module may depend only on the modules before it.
-foreach(directory
-    src/base src/wire src/security src/connection src/feed src/link src/storage src/routing src/admission
-    src/node src/archive
-    src/runtime src/media src/admin src/records src/monitoring src/daemon src/cli lab tests bench packaging)
+foreach(directory src lab tests bench packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -7,15 +7,15 @@
 #include <deque>
 #include <thread>
 
-#include "archive/archive.h"
-#include "archive/archive_store.h"
-#include "archive/directories.h"
-#include "archive/heap_tuning.h"
-#include "archive/replay.h"
-#include "runtime/host_environment.h"
-#include "runtime/udp_network.h"
-#include "security/authority.h"
-#include "storage/posix_file_system.h"
+#include "archive/protocol/heap_tuning.h"
+#include "archive/replay/replay.h"
+#include "archive/save/directories.h"
+#include "archive/server/archive.h"
+#include "archive/server/archive_store.h"
+#include "archive/storage/posix_file_system.h"
+#include "core/security/authority.h"
+#include "platform/host_environment.h"
+#include "platform/udp_network.h"
 
 namespace feedrelay {
 namespace {

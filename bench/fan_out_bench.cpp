@@ -5,10 +5,10 @@
 #include <atomic>
 #include <thread>
 
-#include "base/random.h"
-#include "runtime/clock.h"
-#include "runtime/udp_network.h"
-#include "wire/media_key.h"
+#include "core/base/random.h"
+#include "core/wire/media_key.h"
+#include "platform/clock.h"
+#include "platform/udp_network.h"
 
 namespace feedrelay {
 namespace {

@@ -7,11 +7,11 @@
 #include <deque>
 #include <numeric>
 
-#include "base/error.h"
+#include "core/base/error.h"
+#include "core/wire/media_key.h"
 #include "lab/link/channel.h"
-#include "link/parity.h"
-#include "link/redundancy.h"
-#include "wire/media_key.h"
+#include "transport/link/parity.h"
+#include "transport/link/redundancy.h"
 
 namespace feedrelay::lab {
 namespace {

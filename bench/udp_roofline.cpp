@@ -8,9 +8,9 @@
 #include <atomic>
 #include <thread>
 
-#include "runtime/clock.h"
-#include "runtime/native_address.h"
-#include "runtime/udp_socket.h"
+#include "platform/clock.h"
+#include "platform/native_address.h"
+#include "platform/udp_socket.h"
 
 namespace feedrelay {
 namespace {

@@ -12,7 +12,7 @@ default whenever the subscriber knew no better. One killed duplicate process gav
 | How a span meets them | An anchor at each end, in the epoch's own timestamps. A span that lacks no packet overlaps no segment, whatever the clocks | Gateways' clocks with a smaller tolerance. All arithmetic in source time: two publishers' clocks differ |
 | How an edge confirms a gap | It reports its shortages, and a gateway sets one flag in the span | An event per edge and feed: 3,840 open events in a backbone cut, which every report batch would scan |
 | A dead duplicate | It ends if the same host still reports that feed. On another host it is an unknown period, with a warning | Ending it whenever the holder has another subscription: a cut second site would look healthy. ICMP errors: firewalls drop them |
-| A standby's exit | Gateways keep a roster by spool, and end a lost feed once all have exited | The standby decides: [tried, and reverted](bug-standby-exit-ends-no-feed.md) |
+| A standby's exit | Gateways keep a roster by spool, and end a lost feed once all have exited | The standby decides: [tried, and reverted](bugs/standby-exit-ends-no-feed.md) |
 | Stored records | Marked legacy when read, and given the old rules | The new rules: past bills would change |
 
 ## Results

@@ -50,7 +50,7 @@ exported from TLS for one direction of one connection.
   end-to-end encryption the publisher chooses the hashed bytes exactly; with re-encryption it would need the relay's
   current key. Accepted, because the same adversary can drop the packet at no cost, and recorded in `docs/security.md`.
   The remedy is a two-block MAC over the whole SHA-256: one more AES block per packet and peer, and a 32-byte digest.
-  [Fixed later](bug-digest-collision-across-feeds.md), with the epoch in the second block.
+  [Fixed later](bugs/digest-collision-across-feeds.md), with the epoch in the second block.
 - **Payload encryption.** The CTR block is the sequence number and a 64-bit block counter, and each random key belongs
   to one epoch. It is safe as long as a publisher never seals two payloads under one sequence number and key.
 - **Timing.** Tags are compared with `CRYPTO_memcmp`.

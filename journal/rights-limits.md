@@ -9,7 +9,7 @@ nodes are down, and the feed must air. In the second, the operator has revoked t
 
 Proof of freshness only moves the problem. From the authority, it needs that key online, and the network stops without it. From other nodes, revoked nodes sign for each other unless
 a majority is required, and then one healthy path no longer suffices. What is possible is done: any honest node tells the client, which stores the entry; a new profile
-has the list; and saving, which can wait, [waits](bug-revoked-archives-as-sources.md).
+has the list; and saving, which can wait, [waits](bugs/revoked-archives-as-sources.md).
 
 A client's status shows how many nodes have sent their list, and the age of its newest entry. The age alone would say little, since a true list can be months old.
 Test: `RevocationTest.ClientThatReachesOnlyARevokedNodeHasOneSourceOfRevocations`.
@@ -34,8 +34,8 @@ one today, and the operator narrows an old one by revoking it and issuing anothe
 
 | Statement | Verdict |
 |---|---|
-| The admin address has no authentication | It is read-only and on loopback, so a reader needs an account on a node, or the operator's choice of another address. A browser was a way around that: [fixed](bug-dns-rebinding-reads-records.md) |
+| The admin address has no authentication | It is read-only and on loopback, so a reader needs an account on a node, or the operator's choice of another address. A browser was a way around that: [fixed](bugs/dns-rebinding-reads-records.md) |
 | A node can forge the feeds that it relays | Nodes are the operator's own, hold the payload keys, and can drop any packet. Signatures by the publisher would protect only against them, at an Ed25519 verification for each packet or the latency of a signed batch. The remedy for a stolen node is revocation |
 | A gateway can pose as its edges | It gains nothing: it is their source, and chooses the edges that a subscriber dials. Its revocation ends its tickets and their connections |
 | A publisher can send four times its declared bitrate | A variable-rate encoder needs that for keyframes and for catching up, and a tighter limit would drop a healthy feed. The sender is authenticated, its rate is in the status, and `suspend` ends it. Until then it can overload links that have less room than three times its bitrate |
-| A publisher can forge another feed's packet for 2^64 hashes | A hole: [fixed](bug-digest-collision-across-feeds.md) |
+| A publisher can forge another feed's packet for 2^64 hashes | A hole: [fixed](bugs/digest-collision-across-feeds.md) |

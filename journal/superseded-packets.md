@@ -44,4 +44,4 @@ A crash can still leave a cut with only the start of its epoch's air time, or on
 ignores a superseded span that lies within the merged air time of the epoch, or of the epoch that it replaced. The spool writes a
 cut at once, for the case that no archive has received it.
 
-The selection by air time that this file describes was later replaced; see [bug-replay-omits-saved-packets.md](bug-replay-omits-saved-packets.md).
+The selection by air time that this file describes was later replaced; see [bug-replay-omits-saved-packets.md](bugs/replay-omits-saved-packets.md).

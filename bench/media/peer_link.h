@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "base/address.h"
-#include "base/bytes.h"
+#include "core/base/address.h"
+#include "core/base/bytes.h"
 
 namespace feedrelay::bench {
 

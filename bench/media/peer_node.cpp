@@ -7,8 +7,9 @@
 
 #include "bench/media/peer_link.h"
 #include "bench/media/test_stream.h"
-#include "media/output.h"
-#include "runtime/clock.h"
+#include "media/common/output.h"
+#include "media/endpoints/factory.h"
+#include "platform/clock.h"
 
 namespace feedrelay::bench {
 namespace {

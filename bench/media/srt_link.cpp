@@ -5,8 +5,8 @@
 #include <stdexcept>
 
 #include "bench/media/peer_link.h"
-#include "runtime/clock.h"
-#include "runtime/native_address.h"
+#include "platform/clock.h"
+#include "platform/native_address.h"
 
 namespace feedrelay::bench {
 namespace {

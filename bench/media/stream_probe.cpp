@@ -3,10 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/media/test_stream.h"
-#include "media/input.h"
-#include "media/output.h"
-#include "runtime/clock.h"
-#include "runtime/signal_watcher.h"
+#include "media/common/input.h"
+#include "media/common/output.h"
+#include "media/endpoints/factory.h"
+#include "platform/clock.h"
+#include "platform/signal_watcher.h"
 
 namespace feedrelay::bench {
 namespace {

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/random.h"
-#include "runtime/clock.h"
+#include "core/base/random.h"
+#include "platform/clock.h"
 
 namespace feedrelay::bench {
 namespace {

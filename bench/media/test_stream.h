@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/units.h"
+#include "core/base/bytes.h"
+#include "core/base/units.h"
 
 namespace feedrelay::bench {
 

@@ -2,10 +2,10 @@
 #include <benchmark/benchmark.h>
 #include <malloc.h>
 
-#include "connection/handshake_acceptor.h"
+#include "core/wire/handshake_datagram.h"
+#include "core/wire/media_key.h"
 #include "tests/support/test_endpoint.h"
-#include "wire/handshake_datagram.h"
-#include "wire/media_key.h"
+#include "transport/connection/handshake_acceptor.h"
 
 namespace feedrelay {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
+#include "core/wire/packet.h"
 #include "lab/check/excuses.h"
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
-#include "wire/packet.h"
 
 namespace feedrelay::lab {
 

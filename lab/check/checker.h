@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "admission/verdict.h"
+#include "control/admission/protocol/verdict.h"
+#include "core/wire/media_key.h"
 #include "lab/check/excuses.h"
 #include "lab/check/publication_record.h"
 #include "lab/check/totals.h"
-#include "wire/media_key.h"
 
 namespace feedrelay::lab {
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 #include "lab/check/publication_record.h"
 
 namespace feedrelay::lab {

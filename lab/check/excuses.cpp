@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "wire/packet.h"
+#include "core/wire/packet.h"
 
 namespace feedrelay::lab {
 namespace {

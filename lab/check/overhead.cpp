@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "archive/replica_placement.h"
+#include "archive/protocol/replica_placement.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "core/wire/packet.h"
 #include "lab/scenario/plan.h"
-#include "wire/packet.h"
 
 namespace feedrelay::lab {
 

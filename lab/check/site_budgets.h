@@ -4,7 +4,7 @@
 #include <map>
 
 #include "lab/scenario/plan.h"
-#include "node/subscriber.h"
+#include "roles/subscriber/subscriber.h"
 
 namespace feedrelay::lab {
 

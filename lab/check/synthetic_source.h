@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
+#include "core/wire/packet.h"
 #include "lab/check/publication_record.h"
-#include "wire/packet.h"
 
 namespace feedrelay::lab {
 

@@ -1,1 +1,1 @@
-add_module(lab_emulator feedrelay_lab_link feedrelay_runtime)
+add_module(lab_emulator feedrelay_lab_link feedrelay_platform)

@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "base/prefetch.h"
-#include "wire/datagram.h"
-#include "wire/packet_memory.h"
+#include "core/base/prefetch.h"
+#include "core/wire/datagram.h"
+#include "core/wire/packet_memory.h"
 
 namespace feedrelay::lab {
 

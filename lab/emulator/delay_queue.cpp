@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/prefetch.h"
+#include "core/base/prefetch.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -10,7 +10,7 @@
 #include "lab/emulator/datagram_batch.h"
 #include "lab/emulator/scenario_clock.h"
 #include "lab/link/link_table.h"
-#include "runtime/event_loop.h"
+#include "platform/event_loop.h"
 
 namespace feedrelay::lab {
 

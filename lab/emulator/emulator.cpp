@@ -12,8 +12,8 @@
 #include "lab/emulator/prefault.h"
 #include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
-#include "runtime/input_timestamps.h"
-#include "runtime/udp_sender.h"
+#include "platform/input_timestamps.h"
+#include "platform/udp_sender.h"
 
 namespace feedrelay::lab {
 namespace {

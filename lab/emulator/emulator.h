@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "lab/emulator/shared_links.h"
 
 namespace feedrelay::lab {

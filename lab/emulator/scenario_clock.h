@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "runtime/clock.h"
+#include "platform/clock.h"
 
 namespace feedrelay::lab {
 

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/units.h"
+#include "core/base/units.h"
 
 namespace feedrelay::lab {
 

@@ -4,7 +4,7 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 
-#include "runtime/clock.h"
+#include "platform/clock.h"
 
 namespace feedrelay::lab {
 

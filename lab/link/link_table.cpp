@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
+#include "core/base/prefetch.h"
 
 namespace feedrelay::lab {
 namespace {

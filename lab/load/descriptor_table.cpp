@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include "base/error.h"
-#include "runtime/file_descriptor.h"
+#include "core/base/error.h"
+#include "platform/file_descriptor.h"
 
 namespace feedrelay::lab {
 

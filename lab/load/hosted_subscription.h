@@ -11,8 +11,8 @@
 #include "lab/load/load_setup.h"
 #include "lab/load/packet_cache.h"
 #include "lab/load/timer_wheel.h"
-#include "node/subscriber.h"
-#include "runtime/udp_sender.h"
+#include "platform/udp_sender.h"
+#include "roles/subscriber/subscriber.h"
 
 namespace feedrelay::lab {
 

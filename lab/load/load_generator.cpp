@@ -7,16 +7,16 @@
 #include <set>
 #include <thread>
 
+#include "core/wire/packet_memory.h"
 #include "lab/emulator/prefault.h"
 #include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
 #include "lab/load/descriptor_table.h"
 #include "lab/load/hosted_subscription.h"
 #include "lab/load/thread_assignment.h"
-#include "link/timing.h"
-#include "runtime/thread_watchdog.h"
-#include "runtime/time_slice.h"
-#include "wire/packet_memory.h"
+#include "platform/thread_watchdog.h"
+#include "platform/time_slice.h"
+#include "transport/link/timing.h"
 
 namespace feedrelay::lab {
 namespace {

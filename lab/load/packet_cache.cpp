@@ -2,7 +2,7 @@
 
 #include <isa-l/crc64.h>
 
-#include "connection/media_bundles.h"
+#include "transport/connection/media_bundles.h"
 
 namespace feedrelay::lab {
 

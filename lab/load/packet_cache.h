@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "core/wire/datagram.h"
 #include "lab/scenario/plan.h"
-#include "wire/datagram.h"
 
 namespace feedrelay::lab {
 

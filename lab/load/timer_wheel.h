@@ -5,8 +5,8 @@
 #include <array>
 #include <vector>
 
-#include "base/prefetch.h"
-#include "base/units.h"
+#include "core/base/prefetch.h"
+#include "core/base/units.h"
 
 namespace feedrelay::lab {
 

@@ -6,3 +6,6 @@ target_compile_options(feedrelay_lab_preload PRIVATE -fno-sanitize=all -U_FORTIF
 target_link_options(feedrelay_lab_preload PRIVATE -fno-sanitize=all)
 set_target_properties(feedrelay_lab_preload PROPERTIES
   PREFIX "" OUTPUT_NAME feedrelay-lab-preload LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+# The formats that it shares with the lab.
+add_library(feedrelay_lab_preload_headers INTERFACE)
+set_target_properties(feedrelay_lab_preload_headers PROPERTIES FEEDRELAY_VISIBLE_MODULES lab/preload)

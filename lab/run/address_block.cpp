@@ -2,9 +2,9 @@
 
 #include <sys/socket.h>
 
-#include "base/random.h"
-#include "connection/connection.h"
-#include "runtime/native_address.h"
+#include "core/base/random.h"
+#include "platform/native_address.h"
+#include "transport/connection/connection.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -1,8 +1,8 @@
 // The loopback addresses of one run.
 #pragma once
 
-#include "base/address.h"
-#include "runtime/udp_socket.h"
+#include "core/base/address.h"
+#include "platform/udp_socket.h"
 
 namespace feedrelay::lab {
 

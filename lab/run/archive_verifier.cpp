@@ -4,11 +4,11 @@
 
 #include <thread>
 
-#include "archive/replay.h"
+#include "archive/replay/replay.h"
 #include "lab/emulator/scheduling.h"
 #include "lab/emulator/thread_setup.h"
-#include "runtime/host_environment.h"
-#include "runtime/udp_network.h"
+#include "platform/host_environment.h"
+#include "platform/udp_network.h"
 
 namespace feedrelay::lab {
 

@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "base/error.h"
-#include "base/units.h"
+#include "core/base/error.h"
+#include "core/base/units.h"
 #include "lab/emulator/scheduling.h"
-#include "runtime/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace feedrelay::lab {
 

@@ -1,7 +1,7 @@
 #include "lab/run/deployment.h"
 
-#include "admin/config_file.h"
-#include "admin/credential_files.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -9,7 +9,7 @@
 #include "lab/emulator/scheduling.h"
 #include "lab/load/descriptor_table.h"
 #include "lab/run/proc_file.h"
-#include "runtime/worker_pool.h"
+#include "platform/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "lab/run/run_options.h"
 #include "lab/scenario/plan.h"
 

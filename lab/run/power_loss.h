@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
 namespace feedrelay::lab {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/units.h"
+#include "core/base/units.h"
 
 namespace feedrelay::lab {
 

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/run/deployment.h"
-#include "runtime/native_address.h"
+#include "platform/native_address.h"
 
 namespace feedrelay::lab {
 namespace {

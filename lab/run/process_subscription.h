@@ -7,7 +7,7 @@
 
 #include "lab/check/output_set.h"
 #include "lab/run/run_context.h"
-#include "runtime/udp_socket.h"
+#include "platform/udp_socket.h"
 
 namespace feedrelay::lab {
 

@@ -9,8 +9,8 @@
 #include "lab/run/deployment.h"
 #include "lab/run/proc_file.h"
 #include "lab/run/stall_monitor.h"
-#include "runtime/host_load.h"
-#include "runtime/signal_watcher.h"
+#include "platform/host_load.h"
+#include "platform/signal_watcher.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -12,7 +12,7 @@
 #include "lab/run/publisher_channel.h"
 #include "lab/run/run_options.h"
 #include "lab/run/workspace.h"
-#include "runtime/event_loop.h"
+#include "platform/event_loop.h"
 
 namespace feedrelay::lab {
 

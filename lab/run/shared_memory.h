@@ -5,8 +5,8 @@
 
 #include <memory>
 
-#include "base/error.h"
-#include "runtime/file_descriptor.h"
+#include "core/base/error.h"
+#include "platform/file_descriptor.h"
 
 namespace feedrelay::lab {
 

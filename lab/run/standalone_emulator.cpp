@@ -8,8 +8,8 @@
 
 #include "lab/emulator/emulator.h"
 #include "lab/run/host_resources.h"
-#include "runtime/signal_watcher.h"
-#include "runtime/worker_pool.h"
+#include "platform/signal_watcher.h"
+#include "platform/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {

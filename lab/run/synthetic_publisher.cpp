@@ -1,16 +1,16 @@
 #include "lab/run/synthetic_publisher.h"
 
-#include "admin/credential_files.h"
-#include "archive/directories.h"
-#include "archive/saver.h"
+#include "archive/save/directories.h"
+#include "archive/save/saver.h"
+#include "core/wire/packet_memory.h"
 #include "lab/check/encoder_tap.h"
 #include "lab/check/synthetic_source.h"
 #include "lab/run/publisher_channel.h"
-#include "node/publish_messages.h"
-#include "node/publisher.h"
-#include "runtime/host_environment.h"
-#include "runtime/udp_network.h"
-#include "wire/packet_memory.h"
+#include "operations/admin/credential_files.h"
+#include "platform/host_environment.h"
+#include "platform/udp_network.h"
+#include "roles/protocol/publish_messages.h"
+#include "roles/publisher/publisher.h"
 
 namespace feedrelay::lab {
 namespace {

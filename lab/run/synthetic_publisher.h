@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
 namespace feedrelay::lab {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "lab/run/child_process.h"
-#include "runtime/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace feedrelay::lab {
 

@@ -1,1 +1,1 @@
-add_module(lab_scenario feedrelay_admission feedrelay_admin)
+add_module(lab_scenario feedrelay_roles feedrelay_admin)

@@ -1,8 +1,8 @@
 // Reads one [[events]] table.
 #pragma once
 
-#include "admin/toml_reader.h"
 #include "lab/scenario/scenario.h"
+#include "operations/admin/toml_reader.h"
 
 namespace feedrelay::lab {
 

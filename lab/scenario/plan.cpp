@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "connection/connection.h"
+#include "transport/connection/connection.h"
 
 namespace feedrelay::lab {
 namespace {

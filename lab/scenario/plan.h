@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "core/config/network_config.h"
+#include "core/security/identity.h"
 #include "lab/scenario/scenario.h"
-#include "routing/network_config.h"
-#include "security/identity.h"
 
 namespace feedrelay::lab {
 

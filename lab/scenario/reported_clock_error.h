@@ -1,7 +1,7 @@
 // What the time service of a scenario's host reports.
 #pragma once
 
-#include "base/host_clock.h"
+#include "core/base/host_clock.h"
 #include "lab/scenario/plan.h"
 
 namespace feedrelay::lab {

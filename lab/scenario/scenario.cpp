@@ -3,13 +3,13 @@
 #include <limits>
 #include <set>
 
-#include "admin/config_file.h"
-#include "admin/config_values.h"
-#include "admin/text_file.h"
-#include "connection/connection.h"
 #include "lab/scenario/event_parser.h"
 #include "lab/scenario/value_parser.h"
-#include "node/publish_messages.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/config_values.h"
+#include "operations/admin/text_file.h"
+#include "roles/protocol/publish_messages.h"
+#include "transport/connection/connection.h"
 
 namespace feedrelay::lab {
 namespace {

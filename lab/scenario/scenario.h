@@ -9,10 +9,10 @@
 #include <string_view>
 #include <vector>
 
-#include "base/error.h"
-#include "base/ids.h"
-#include "base/random.h"
-#include "link/bonding_mode.h"
+#include "core/base/error.h"
+#include "core/base/ids.h"
+#include "core/base/random.h"
+#include "core/config/bonding_mode.h"
 
 namespace feedrelay::lab {
 

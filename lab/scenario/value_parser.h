@@ -3,8 +3,8 @@
 
 #include <utility>
 
-#include "admin/toml_reader.h"
 #include "lab/scenario/scenario.h"
+#include "operations/admin/toml_reader.h"
 
 namespace feedrelay::lab {
 

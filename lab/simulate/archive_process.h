@@ -1,7 +1,7 @@
 // A simulated archive: a relay for live input, and the store on its bulk port.
 #pragma once
 
-#include "archive/archive.h"
+#include "archive/server/archive.h"
 #include "lab/simulate/persistent_disk.h"
 #include "lab/simulate/relay_process.h"
 

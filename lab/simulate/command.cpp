@@ -5,12 +5,12 @@
 
 #include <CLI/CLI.hpp>
 
-#include "archive/replica_placement.h"
+#include "archive/protocol/replica_placement.h"
 #include "lab/check/scenario_command.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/simulation.h"
 #include "lab/simulate/sweep.h"
-#include "runtime/worker_pool.h"
+#include "platform/worker_pool.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -6,11 +6,11 @@
 #include <optional>
 #include <span>
 
-#include "connection/environment.h"
+#include "core/config/network_config.h"
+#include "core/wire/datagram.h"
 #include "lab/scenario/scenario.h"
 #include "lab/simulate/core_pool.h"
-#include "routing/network_config.h"
-#include "wire/datagram.h"
+#include "transport/connection/environment.h"
 
 namespace feedrelay::lab {
 

@@ -1,7 +1,7 @@
 #include "lab/simulate/deadline_monitor.h"
 
-#include "connection/media_bundles.h"
 #include "lab/check/checker.h"
+#include "transport/connection/media_bundles.h"
 
 namespace feedrelay::lab {
 

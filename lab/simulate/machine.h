@@ -8,11 +8,11 @@
 #include <memory>
 #include <string>
 
-#include "connection/environment.h"
 #include "lab/link/link_table.h"
 #include "lab/simulate/cpu_model.h"
 #include "lab/simulate/simulated_batch.h"
 #include "lab/simulate/virtual_time.h"
+#include "transport/connection/environment.h"
 
 namespace feedrelay::lab {
 

@@ -1,8 +1,8 @@
 // A machine's disk, which outlives its processes.
 #pragma once
 
+#include "archive/storage/simulated_disk.h"
 #include "lab/scenario/scenario.h"
-#include "storage/simulated_disk.h"
 
 namespace feedrelay::lab {
 

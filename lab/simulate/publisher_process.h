@@ -3,13 +3,13 @@
 
 #include <optional>
 
-#include "archive/saver.h"
+#include "archive/save/saver.h"
 #include "lab/check/encoder_tap.h"
 #include "lab/check/synthetic_source.h"
 #include "lab/simulate/persistent_disk.h"
 #include "lab/simulate/process.h"
 #include "lab/simulate/world.h"
-#include "node/publisher.h"
+#include "roles/publisher/publisher.h"
 
 namespace feedrelay::lab {
 

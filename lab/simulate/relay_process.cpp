@@ -1,6 +1,6 @@
 #include "lab/simulate/relay_process.h"
 
-#include "runtime/sampler.h"
+#include "platform/sampler.h"
 
 namespace feedrelay::lab {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "lab/simulate/process.h"
 #include "lab/simulate/world.h"
-#include "node/relay.h"
-#include "runtime/host_load.h"
+#include "platform/host_load.h"
+#include "roles/relay/relay.h"
 
 namespace feedrelay::lab {
 

@@ -1,7 +1,7 @@
 // A simulated replay of one whole feed, whose output goes to the archive checker.
 #pragma once
 
-#include "archive/replay.h"
+#include "archive/replay/replay.h"
 #include "lab/simulate/world.h"
 
 namespace feedrelay::lab {

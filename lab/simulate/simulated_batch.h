@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "wire/datagram.h"
+#include "core/wire/datagram.h"
 
 namespace feedrelay::lab {
 

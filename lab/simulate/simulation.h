@@ -7,7 +7,7 @@
 #include "lab/check/saturation_monitor.h"
 #include "lab/scenario/event_driver.h"
 #include "lab/simulate/cluster.h"
-#include "node/status.h"
+#include "roles/protocol/status.h"
 
 namespace feedrelay::lab {
 

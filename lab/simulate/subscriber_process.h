@@ -3,7 +3,7 @@
 
 #include "lab/check/output_set.h"
 #include "lab/simulate/world.h"
-#include "node/subscriber.h"
+#include "roles/subscriber/subscriber.h"
 
 namespace feedrelay::lab {
 

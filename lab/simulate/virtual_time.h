@@ -6,7 +6,7 @@
 #include <queue>
 #include <vector>
 
-#include "base/units.h"
+#include "core/base/units.h"
 
 namespace feedrelay::lab {
 

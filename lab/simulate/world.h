@@ -6,11 +6,11 @@
 #include <mutex>
 #include <string>
 
+#include "core/security/authority.h"
 #include "lab/check/archive_checker.h"
 #include "lab/check/site_budgets.h"
 #include "lab/simulate/cluster.h"
 #include "lab/simulate/processors.h"
-#include "security/authority.h"
 
 namespace feedrelay::lab {
 

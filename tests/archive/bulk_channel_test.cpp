@@ -1,4 +1,4 @@
-#include "archive/bulk_channel.h"
+#include "transport/bulk/bulk_channel.h"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 
 #include <thread>
 
-#include "archive/archive_store.h"
-#include "archive/directories.h"
-#include "archive/spool.h"
-#include "storage/simulated_disk.h"
+#include "archive/save/directories.h"
+#include "archive/save/spool.h"
+#include "archive/server/archive_store.h"
+#include "archive/storage/simulated_disk.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/support/test_credentials.h"
 #include "tests/support/test_recording.h"

@@ -1,7 +1,7 @@
 // Assembles a replay from recordings in memory, and checks that it decides on each packet exactly once.
 #pragma once
 
-#include "archive/replay_assembler.h"
+#include "archive/replay/replay_assembler.h"
 
 namespace feedrelay {
 

@@ -5,12 +5,12 @@
 
 #include <deque>
 
-#include "archive/acknowledgements.h"
-#include "archive/archive.h"
-#include "archive/deletion.h"
-#include "archive/replay.h"
-#include "archive/saver.h"
-#include "storage/simulated_disk.h"
+#include "archive/deletion/deletion.h"
+#include "archive/replay/replay.h"
+#include "archive/save/acknowledgements.h"
+#include "archive/save/saver.h"
+#include "archive/server/archive.h"
+#include "archive/storage/simulated_disk.h"
 #include "tests/support/test_credentials.h"
 #include "tests/support/test_network.h"
 #include "tests/support/test_recording.h"

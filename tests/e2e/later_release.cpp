@@ -2,10 +2,10 @@
 // another release name and capability, a field appended to each message, and messages of unknown types.
 #include <array>
 
-#include "archive/bulk_frames.h"
-#include "connection/connection.h"
-#include "security/software_version.h"
-#include "wire/control_datagram.h"
+#include "core/security/software_version.h"
+#include "core/wire/control_datagram.h"
+#include "transport/bulk/bulk_frames.h"
+#include "transport/connection/connection.h"
 
 namespace feedrelay {
 

@@ -1,5 +1,5 @@
 // Admission messages: no sequence of them crashes a directory, an edge or a selector, or overfills the edge.
-#include "tests/admission/edge_fixture.h"
+#include "tests/control/admission/edge/edge_fixture.h"
 
 namespace feedrelay {
 namespace {

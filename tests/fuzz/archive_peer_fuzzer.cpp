@@ -1,12 +1,12 @@
 // An archive's replies: no change to them crashes a saver, a replay, a deletion or another archive.
 #include <spdlog/spdlog.h>
 
-#include "archive/archive.h"
-#include "archive/deletion.h"
-#include "archive/replay.h"
-#include "archive/saver.h"
-#include "security/revocation_list.h"
-#include "storage/simulated_disk.h"
+#include "archive/deletion/deletion.h"
+#include "archive/replay/replay.h"
+#include "archive/save/saver.h"
+#include "archive/server/archive.h"
+#include "archive/storage/simulated_disk.h"
+#include "core/security/revocation_list.h"
 #include "tests/support/tampering_proxy.h"
 #include "tests/support/test_recording.h"
 

@@ -1,7 +1,7 @@
 // The frames and messages of the bulk protocol: no sequence of them crashes an archive's session or a listing.
-#include "archive/archive_session.h"
-#include "archive/listing.h"
-#include "storage/simulated_disk.h"
+#include "archive/replay/listing.h"
+#include "archive/server/archive_session.h"
+#include "archive/storage/simulated_disk.h"
 #include "tests/support/test_credentials.h"
 #include "tests/support/test_recording.h"
 

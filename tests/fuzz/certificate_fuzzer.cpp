@@ -1,7 +1,7 @@
 // The grant extension of a certificate: no value crashes read_identity, and an accepted grant holds valid patterns
 // only.
-#include "security/authority.h"
-#include "security/certificate.h"
+#include "core/security/authority.h"
+#include "core/security/certificate.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,6 +1,6 @@
 // network.toml and profiles: no input crashes a parser, and an accepted configuration can be written and read again.
-#include "admin/config_file.h"
-#include "admin/credential_files.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,8 +1,8 @@
 // The parsers of control and handshake datagrams: no input crashes them, and none opens without the key.
-#include "base/error.h"
-#include "wire/block_cipher.h"
-#include "wire/control_datagram.h"
-#include "wire/handshake_datagram.h"
+#include "core/base/error.h"
+#include "core/wire/block_cipher.h"
+#include "core/wire/control_datagram.h"
+#include "core/wire/handshake_datagram.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

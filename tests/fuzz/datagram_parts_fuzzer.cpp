@@ -2,8 +2,8 @@
 // that it returns has the size that its parts state.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/error.h"
-#include "connection/datagram_parts.h"
+#include "core/base/error.h"
+#include "transport/connection/datagram_parts.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -2,10 +2,10 @@
 // tokens. Nothing crashes either end, revokes a certificate, or makes the acceptor mistake who has dialled it.
 #include <spdlog/spdlog.h>
 
-#include "connection/connection_frames.h"
-#include "connection/secure_connection.h"
 #include "tests/support/fuzzed_fields.h"
 #include "tests/support/test_endpoint.h"
+#include "transport/connection/connection_frames.h"
+#include "transport/connection/secure_connection.h"
 
 namespace feedrelay {
 namespace {

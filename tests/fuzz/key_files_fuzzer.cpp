@@ -1,10 +1,10 @@
 // The files beside network.toml: node keys, the authority, grant records and received revocations.
 #include <fstream>
 
-#include "admin/credential_files.h"
-#include "admin/grant_record.h"
-#include "admin/revocation_file.h"
-#include "admin/text_file.h"
+#include "operations/admin/credential_files.h"
+#include "operations/admin/grant_record.h"
+#include "operations/admin/revocation_file.h"
+#include "operations/admin/text_file.h"
 #include "tests/support/temporary_directory.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

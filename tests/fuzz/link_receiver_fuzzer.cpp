@@ -1,6 +1,6 @@
 // A publisher that sends any LinkProgress and any media header to a real LinkReceiver, whose feed is served to a node.
 // The relay does not crash or spin, and every message that it sends in either direction fits and can be decoded.
-#include "routing/range_scheduler.h"
+#include "control/routing/range_scheduler.h"
 #include "tests/support/fuzzed_fields.h"
 #include "tests/support/test_link.h"
 

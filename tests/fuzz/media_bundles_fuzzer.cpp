@@ -1,6 +1,6 @@
 // The parser of media bundles, which are not authenticated: it returns only datagrams that lie within its input.
-#include "base/error.h"
-#include "connection/media_bundles.h"
+#include "core/base/error.h"
+#include "transport/connection/media_bundles.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,9 +1,9 @@
 // Packet::parse: no body crashes it, and an accepted packet keeps its bytes and can be decrypted.
 #include <algorithm>
 
-#include "base/error.h"
-#include "wire/media_key.h"
-#include "wire/packet.h"
+#include "core/base/error.h"
+#include "core/wire/media_key.h"
+#include "core/wire/packet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,8 +1,8 @@
 // Parity rows: no mix of rows and packets crashes the decoder, or makes it return a row.
-#include "base/error.h"
-#include "link/parity.h"
-#include "wire/codec.h"
-#include "wire/datagram.h"
+#include "core/base/error.h"
+#include "core/wire/codec.h"
+#include "core/wire/datagram.h"
+#include "transport/link/parity.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,13 +1,13 @@
 // Delivery reports and replicated records: whatever a peer sends or a file holds, the views can still be rendered.
 #include <nlohmann/json.hpp>
 
-#include "connection/connection.h"
-#include "monitoring/delivery_report.h"
-#include "monitoring/delivery_view.h"
-#include "monitoring/report_text.h"
-#include "records/record_files.h"
-#include "records/record_keeper.h"
-#include "storage/segment_format.h"
+#include "archive/storage/segment_format.h"
+#include "operations/monitoring/delivery_report.h"
+#include "operations/monitoring/delivery_view.h"
+#include "operations/monitoring/report_text.h"
+#include "operations/records/record_files.h"
+#include "operations/records/record_keeper.h"
+#include "transport/connection/connection.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

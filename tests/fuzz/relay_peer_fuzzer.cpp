@@ -1,8 +1,8 @@
 // Publishing, link state and the other messages between relays: no change to those of one connection crashes a node.
 #include <spdlog/spdlog.h>
 
-#include "node/publisher.h"
-#include "node/relay.h"
+#include "roles/publisher/publisher.h"
+#include "roles/relay/relay.h"
 #include "tests/support/tampering_proxy.h"
 
 namespace feedrelay {

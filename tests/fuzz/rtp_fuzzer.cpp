@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-#include "media/rtp_merger.h"
-#include "media/rtp_reorder_buffer.h"
+#include "core/base/error.h"
+#include "media/rtp/rtp_reorder_buffer.h"
+#include "media/switching/rtp_merger.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,8 +1,8 @@
 // The files of an archive or a spool: whatever they contain, it opens or reports an error, and serves only well-formed
 // packets.
-#include "archive/archive_store.h"
-#include "archive/spool.h"
-#include "storage/simulated_disk.h"
+#include "archive/save/spool.h"
+#include "archive/server/archive_store.h"
+#include "archive/storage/simulated_disk.h"
 
 namespace feedrelay {
 namespace {

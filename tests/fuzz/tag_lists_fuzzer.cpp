@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/error.h"
-#include "connection/connection_frames.h"
-#include "connection/tag_lists.h"
-#include "wire/media_key.h"
+#include "core/base/error.h"
+#include "core/wire/media_key.h"
+#include "transport/connection/connection_frames.h"
+#include "transport/connection/tag_lists.h"
 
 namespace feedrelay {
 namespace {

@@ -1,10 +1,10 @@
 // Telemetry messages: whatever a node reports, the gateway can still render its view.
 #include <nlohmann/json.hpp>
 
-#include "connection/connection.h"
-#include "monitoring/network_view.h"
-#include "monitoring/status_report.h"
-#include "monitoring/status_text.h"
+#include "operations/monitoring/network_view.h"
+#include "operations/monitoring/status_report.h"
+#include "operations/monitoring/status_text.h"
+#include "transport/connection/connection.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

@@ -1,13 +1,13 @@
 // MPEG-TS inspection: no stream crashes it, and every datagram comes out unchanged, in order.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/error.h"
-#include "media/input_switcher.h"
-#include "media/keyframe_marker.h"
-#include "media/stream_pacer.h"
-#include "media/ts_checker.h"
+#include "core/base/error.h"
+#include "core/wire/packet.h"
+#include "media/file/stream_pacer.h"
+#include "media/mpegts/keyframe_marker.h"
+#include "media/mpegts/ts_checker.h"
+#include "media/switching/input_switcher.h"
 #include "tests/media/ts_builder.h"
-#include "wire/packet.h"
 
 namespace feedrelay {
 namespace {

@@ -1,10 +1,10 @@
 // URLs and SRT stream IDs: no text crashes a parser, and the logged form of a URL names the same endpoint.
 #include <algorithm>
 
-#include "media/rist_options.h"
-#include "media/srt_options.h"
-#include "media/srt_stream_id.h"
-#include "media/url.h"
+#include "media/common/url.h"
+#include "media/rist/rist_options.h"
+#include "media/srt/srt_options.h"
+#include "media/srt/srt_stream_id.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;

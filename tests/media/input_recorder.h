@@ -7,10 +7,11 @@
 #include <functional>
 #include <optional>
 
-#include "media/input.h"
-#include "media/output.h"
-#include "runtime/clock.h"
-#include "runtime/udp_socket.h"
+#include "media/common/input.h"
+#include "media/common/output.h"
+#include "media/endpoints/factory.h"
+#include "platform/clock.h"
+#include "platform/udp_socket.h"
 
 namespace feedrelay {
 

@@ -7,8 +7,8 @@
 #include <set>
 #include <thread>
 
-#include "runtime/event_loop.h"
-#include "runtime/udp_sender.h"
+#include "platform/event_loop.h"
+#include "platform/udp_sender.h"
 
 namespace feedrelay {
 

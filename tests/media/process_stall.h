@@ -3,7 +3,7 @@
 
 #include <unistd.h>
 
-#include "base/units.h"
+#include "core/base/units.h"
 #include "tests/media/network_namespace.h"
 
 namespace feedrelay {

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <string>
 
-#include "base/random.h"
+#include "core/base/random.h"
 
 namespace feedrelay {
 

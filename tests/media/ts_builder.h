@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "wire/ts_packet.h"
+#include "core/wire/ts_packet.h"
 
 namespace feedrelay {
 

@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "wire/codec.h"
+#include "core/wire/codec.h"
 
 namespace feedrelay {
 

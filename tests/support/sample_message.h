@@ -1,9 +1,9 @@
-// A message with a field of every type that wire/codec.h supports.
+// A message with a field of every type that core/wire/codec.h supports.
 #pragma once
 
-#include "base/address.h"
-#include "base/ids.h"
-#include "wire/codec.h"
+#include "core/base/address.h"
+#include "core/base/ids.h"
+#include "core/wire/codec.h"
 
 namespace feedrelay {
 

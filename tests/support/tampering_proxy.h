@@ -3,8 +3,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "archive/bulk_frames.h"
 #include "tests/support/test_endpoint.h"
+#include "transport/bulk/bulk_frames.h"
 
 namespace feedrelay {
 

@@ -3,9 +3,9 @@
 
 #include <string>
 
-#include "base/random.h"
-#include "connection/environment.h"
-#include "security/authority.h"
+#include "core/base/random.h"
+#include "core/security/authority.h"
+#include "transport/connection/environment.h"
 
 namespace feedrelay {
 

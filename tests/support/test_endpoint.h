@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "connection/endpoint.h"
 #include "tests/support/test_credentials.h"
 #include "tests/support/test_network.h"
+#include "transport/connection/endpoint.h"
 
 namespace feedrelay {
 

@@ -1,7 +1,7 @@
 // A feed whose publisher's clock equals the local one, for tests of code that reads feeds.
 #pragma once
 
-#include "feed/feed.h"
+#include "core/feed/feed.h"
 
 namespace feedrelay {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "link/link_receiver.h"
-#include "link/scheduler.h"
 #include "tests/support/test_feed.h"
+#include "transport/link/link_receiver.h"
+#include "transport/link/scheduler.h"
 
 namespace feedrelay {
 

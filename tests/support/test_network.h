@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "wire/datagram.h"
+#include "core/wire/datagram.h"
 
 namespace feedrelay {
 

@@ -3,8 +3,8 @@
 
 #include <ostream>
 
-#include "base/random.h"
-#include "storage/packet_run.h"
+#include "archive/storage/packet_run.h"
+#include "core/base/random.h"
 
 namespace feedrelay {
 

@@ -1,7 +1,7 @@
 // Signed revocations for tests.
 #pragma once
 
-#include "security/revocation_list.h"
+#include "core/security/revocation_list.h"
 #include "tests/support/test_credentials.h"
 
 namespace feedrelay {

@@ -1,0 +1,11 @@
+# Fails if one of `files` includes a project header from outside the directories `visible_modules`.
+cmake_minimum_required(VERSION 3.22)
+foreach(path IN LISTS files)
+  file(STRINGS ${path} lines REGEX "^#include \".*/")
+  foreach(line IN LISTS lines)
+    string(REGEX REPLACE "^#include \"([^\"]*)/.*" "\\1" module "${line}")
+    if(NOT module IN_LIST visible_modules)
+      message(SEND_ERROR "${path} includes a header of ${module}, which is not a dependency in its add_module call")
+    endif()
+  endforeach()
+endforeach()

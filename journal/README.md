@@ -1,0 +1,106 @@
+# Design decisions
+
+Each entry has the problem, the options with their numbers, and what failed. [bugs/](bugs/) has one file for each bug.
+
+## Transport
+
+- [One exchange for loss, failover and joins](repair-protocol.md)
+- [Receiver credit, and the order of a site's feeds](receiver-credit.md)
+- [Range requests](ranges.md)
+- [Bonding modes, path damping and report suppression](bonding-and-damping.md)
+- [Short queues on narrow backbone paths](short-queues.md)
+- [Short delays: copies or parity](short-delay.md)
+- [Bonding a client's uplinks](uplinks.md)
+- [Packets of mixed sizes](media-bundles.md)
+- [Payloads that exceed the MTU](media-parts.md)
+- [The publisher's clock](clock.md)
+- [Very small packets and very high bitrates](feed-extremes.md)
+- [Backpressure from the kernel](kernel-backpressure.md)
+- [Upgrades within one protocol version](protocol-evolution.md)
+- [Rate control of bulk transfers](bulk-rate-control.md)
+
+## Routing, admission and overload
+
+- [Placement, the regional budget and failover](admission.md)
+- [Choosing upstreams](failover.md)
+- [A subscriber's search for an edge](edge-search.md)
+- [An impaired gateway on narrow paths](gateway-withdrawal.md)
+- [The end of an outage](outage-recovery.md)
+- [Copies between gateways and edges](fan-out.md)
+- [Sites: several feeds on one short queue](sites.md)
+- [Shedding load](overload.md)
+- [Spending the delay before shedding](slack-scheduler.md)
+- [What the protocol does when CPU time runs out](cpu-shortage.md)
+- [Stalls of a virtual CPU](cpu-stalls.md)
+- [Surviving a slow host](slow-host.md)
+- [A thousand nodes on one machine](thousand-nodes.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [Where a relay's CPU time goes](cpu-cost.md)
+- [Sending a fan-out over UDP](udp-fan-out.md)
+- [Batch size against burstiness](batch-size.md)
+- [One burst per subscriber and tick](edge-ticks.md)
+- [CPU time of protocol version 2](wake-ups.md)
+- [Sending without a copy](zero-copy.md)
+- [Pages that a receiver on the same host still references](spliced-page-reuse.md)
+- [Page faults on a virtual machine](page-faults.md)
+- [What each change gained in density](density-gains.md)
+- [The CPU cost of a short delay](short-delay-cpu.md)
+- [How finely `subscribe` keeps the input's spacing](output-granularity.md)
+
+## Publishers and equipment
+
+- [Standby publisher](standby-publisher.md)
+- [Epoch links](epoch-links.md)
+- [Anchor lists](anchor-lists.md)
+- [The wall clock of timestamps](publisher-time.md)
+- [Switching between a main and a backup encoder](encoder-switching.md)
+- [Marking the last PAT before a keyframe](keyframe-marking.md)
+- [Merging the legs of ST 2022-7](rtp-merging.md)
+- [Senders and receivers at one endpoint](equipment-peers.md)
+- [Taking a 2 MB burst under a small socket buffer limit](udp-input-bursts.md)
+- [The first keyframe, and a repair that is just late](release-boundaries.md)
+- [Writing a packet only before its deadline](write-deadline.md)
+
+## Archive
+
+- [Archive storage](archive-storage.md)
+- [When a packet is saved, and when a replay is complete](saving-and-vouching.md)
+- [Packets saved more than 5 s late](save-lag.md)
+- [Storing epoch links](stored-links.md)
+- [Replay follows the chain, and only inserts](replay-chain.md)
+- [Replay with two publishers](superseded-packets.md)
+- [Selection by time, deletion, and what archives withhold](deletion-and-time.md)
+- [Deletion: signed ranges and holds](deletion-holds.md)
+- [Retention](retention.md)
+
+## Security and rights
+
+- [Handshake](handshake.md)
+- [Packet protection](packet-protection.md)
+- [Certificates and their verification](credentials.md)
+- [Telling everybody of a revocation](revocation.md)
+- [Limits of grants and revocation that remain](rights-limits.md)
+- [Reloading a subscriber's profile](profile-reload.md)
+- [Security review](security-review.md)
+
+## Operations
+
+- [The TOML parser](configuration-parser.md)
+- [A view of the whole network from one gateway](network-view.md)
+- [What the network view may claim](status-on-evidence.md)
+- [Delivery records](delivery-records.md)
+- [Causes only on evidence](evidence-for-causes.md)
+- [When `report` exits with 0](report-completeness.md)
+
+## Testing
+
+- [A simulator that is repeatable and still reaches 1.5 billion deliveries](simulator.md)
+- [CPU time and host limits in the lab](simulated-cpu.md)
+- [The failures that random faults still find](random-faults.md)
+- [The lab's processes, addresses and fault injection](lab-processes.md)
+- [The load generator and the emulator](load-generator.md)
+- [The independent check](independent-check.md)
+- [Contradictions between the documents of 0.2.0](promise-contradictions.md)

@@ -1,0 +1,11 @@
+# Each module may depend only on the modules before it.
+foreach(directory
+    core/base core/wire core/security core/config core/feed
+    transport/connection transport/link transport/bulk
+    platform
+    control/routing control/admission
+    roles archive media
+    operations/admin operations/records operations/monitoring
+    app/daemon app/cli)
+  add_subdirectory(${directory})
+endforeach()

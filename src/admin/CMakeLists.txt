@@ -1,2 +1,0 @@
-find_package(tomlplusplus REQUIRED)
-add_module(admin feedrelay_admission feedrelay_runtime feedrelay_storage tomlplusplus::tomlplusplus)

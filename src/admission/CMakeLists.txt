@@ -1,1 +1,0 @@
-add_module(admission feedrelay_routing)

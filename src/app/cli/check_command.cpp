@@ -1,0 +1,87 @@
+// feedrelay check: validates files without starting anything.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "app/cli/command.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
+#include "operations/admin/grant_record.h"
+
+namespace feedrelay {
+namespace {
+
+struct CheckOptions {
+  std::string config_path;
+  std::optional<std::string> node_name;
+  std::optional<std::string> profile_path;
+};
+
+std::string describe_credentials(const Credentials& credentials) {
+  const Identity& identity = credentials.get_identity();
+  if (!identity.is_node && identity.grant.region.empty() && identity.grant.venue.empty())
+    spdlog::warn("the grant of {} is valid in every region and venue", identity.name);
+  return describe_identity(identity);
+}
+
+// Any two archives may hold a packet's two copies, and a host cannot see what its virtual disk or file server shares.
+void warn_of_adjacent_archives(const NetworkConfig& config) {
+  std::map<std::string, std::vector<std::string>> archives_by_region;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kArchive) archives_by_region[node.region].push_back(node.name);
+  }
+  for (const auto& [region, archives] : archives_by_region) {
+    if (archives.size() < 2) continue;
+    spdlog::warn(
+        "the archives {} are in region {}, and count as separate copies; make sure that their virtual disks or file "
+        "servers share no hardware, which they cannot detect",
+        fmt::join(archives, ", "), region);
+  }
+}
+
+Result<std::string> describe_file(const CheckOptions& options) {
+  if (options.profile_path) {
+    return load_profile(*options.profile_path)
+        .and_then([](const Profile& profile) { return Credentials::load(profile.credentials); })
+        .map(describe_credentials);
+  }
+  const Result<NetworkConfig> config = load_network_config(options.config_path);
+  if (!config) return tl::unexpected(config.error());
+  if (!options.node_name) {
+    warn_of_adjacent_archives(*config);
+    return format_network_config(*config);
+  }
+  if (config->find_node(*options.node_name) == nullptr) {
+    return make_error("{} has no node named \"{}\"", options.config_path, *options.node_name);
+  }
+  return load_node_credentials(options.config_path, *options.node_name).and_then([&](const Credentials& credentials) {
+    return add_configured_revocations(credentials, *config, options.config_path).map([&] {
+      return describe_credentials(credentials);
+    });
+  });
+}
+
+ExitStatus run_check(const CheckOptions& options) {
+  const Result<std::string> description = describe_file(options);
+  if (!description) return report_failure(ExitStatus::kBadUsage, description.error());
+  fmt::print("{}", *description);
+  return ExitStatus::kSuccess;
+}
+
+CommandAction define_command(CLI::App& command) {
+  auto options = std::make_shared<CheckOptions>();
+  CLI::App* file = command.add_option_group("File")->require_option(1);
+  file->set_help_all_flag();
+  CLI::Option* config =
+      file->add_option("--config", options->config_path, "A network.toml; prints it as it was understood");
+  file->add_option("--profile", options->profile_path, "A client profile; prints its grant");
+  command.add_option("--node", options->node_name, "Also check this node's key, and print its identity instead")
+      ->needs(config);
+  return [options] { return run_check(*options); };
+}
+
+const CommandRegistration kRegistration("check", "Validate a configuration, a node's key or a profile", define_command);
+
+}  // namespace
+}  // namespace feedrelay

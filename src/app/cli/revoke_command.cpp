@@ -1,0 +1,229 @@
+// feedrelay revoke, suspend and resume: sign a certificate's new state, append it to network.toml and send it to the
+// nodes.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "app/cli/command.h"
+#include "core/security/revocation_list.h"
+#include "operations/admin/certificate_states.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
+#include "operations/admin/revocation_file.h"
+#include "operations/admin/text_file.h"
+#include "platform/file_descriptor.h"
+#include "platform/host_environment.h"
+#include "platform/host_resolver.h"
+#include "platform/udp_network.h"
+#include "roles/operator/revocation_client.h"
+
+namespace feedrelay {
+namespace {
+
+// An attempt is repeated if a node has a newer entry than network.toml.
+constexpr int kMaxAttemptCount = 3;
+
+using Outcome = RevocationClient::Outcome;
+
+struct RevokeOptions {
+  CertificateState state{};
+  std::string config_path;
+  std::string target;
+  bool allows_unrecorded = false;
+};
+
+struct Revision {
+  std::string text;  // Of network.toml.
+  NetworkConfig config;
+  StateTarget target;
+  std::vector<std::string> subjects;  // Of the target, and of the unsigned entries that have been signed.
+  Credentials credentials;            // Holds all signed entries of `config`.
+};
+
+Result<StateTarget> resolve_target(const RevokeOptions& options, const NetworkConfig& config,
+                                   std::span<const GrantRecord> records) {
+  const Result<std::string> serial = parse_serial(options.target);
+  StateTarget target;
+  for (const GrantRecord& record : records) {
+    if (record.name != options.target && serial != record.serial) continue;
+    if (!target.certificates.empty() && target.is_node != record.is_node)
+      return make_error("both a node and a client are named \"{}\"; pass a serial", options.target);
+    target.certificates.push_back(record.to_identity());
+    target.is_node = record.is_node;
+    if (record.name == options.target) target.name = record.name;
+  }
+  if (target.is_node && options.state != CertificateState::kRevoked)
+    return make_error("\"{}\" is a node, which can only be revoked or drained", options.target);
+  if (!target.certificates.empty()) return target;
+  // A mistyped target would otherwise leave the intended grant in force without notice.
+  if (!options.allows_unrecorded) {
+    return make_error("`feedrelay grants` lists no name or serial {}{}{}", quote_text(options.target),
+                      serial ? "" : " (names are case-sensitive)",
+                      options.state == CertificateState::kRevoked ? "; check it, or pass --force" : "");
+  }
+  if (serial) return StateTarget{.certificates = {{.serial = *serial}}};
+  return validate_name(options.target).map([&] {
+    // A node is deleted from network.toml before it is revoked.
+    const bool is_listed = config.find_node(options.target) != nullptr;
+    return StateTarget{.name = options.target, .is_node = is_listed, .may_be_node = !is_listed};
+  });
+}
+
+Result<Revision> prepare_revision(const RevokeOptions& options) {
+  Result<std::string> text = read_text_file(options.config_path);
+  if (!text) return tl::unexpected(text.error());
+  Result<NetworkConfig> config = parse_network_config(*text, options.config_path, resolve_host);
+  if (!config) return tl::unexpected(config.error());
+  const Result<Authority> authority = load_authority(options.config_path);
+  if (!authority) return tl::unexpected(authority.error());
+  const Result<std::vector<GrantRecord>> records = load_grant_records(options.config_path);
+  if (!records) return tl::unexpected(records.error());
+  Result<StateTarget> target = resolve_target(options, *config, *records);
+  if (!target) return tl::unexpected(target.error());
+  const CertificateStates states(*config);
+  if (options.state != CertificateState::kRevoked) {
+    std::erase_if(target->certificates, [&](const Identity& certificate) {
+      return states.find_state(certificate) == CertificateState::kRevoked;
+    });
+    if (target->certificates.empty())
+      return make_error("\"{}\" is revoked, which is final; issue a new grant", options.target);
+  }
+
+  const WallTime now = std::chrono::system_clock::now();
+  const std::vector<Revocation> entries = states.sign_changes(*authority, *records, *target, options.state, now);
+  std::vector<std::string> subjects = target->list_subjects();
+  for (const Revocation& entry : entries) {
+    if (std::ranges::count(config->revoked_serials, entry.serial) > 0) subjects.push_back(entry.serial);
+  }
+  *text += format_signed_revocations(entries);
+  config = parse_network_config(*text, options.config_path + " with the revocation appended", resolve_host);
+  if (!config) return tl::unexpected(config.error());
+  const Credentials credentials = issue_operator_credentials(*authority, now);
+  return add_configured_revocations(credentials, *config, options.config_path).map([&] {
+    return Revision{std::move(*text), std::move(*config), std::move(*target), std::move(subjects), credentials};
+  });
+}
+
+// Waits for other revocations, which would otherwise overwrite this one. The lock is on the directory, because the file
+// is replaced. A file system without such locks does not prevent the revocation.
+FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
+  std::error_code error;
+  FileDescriptor directory(open(canonical(config_path, error).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  flock(directory.get(), LOCK_EX);
+  return directory;
+}
+
+Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries) {
+  const FileDescriptor lock = lock_config_directory(config_path);
+  return read_text_file(config_path).and_then([&](const std::string& text) {
+    return replace_text_file(config_path, text + format_signed_revocations(entries));
+  });
+}
+
+std::vector<NodeContact> list_contacts(const NetworkConfig& config) {
+  std::vector<NodeContact> nodes;
+  nodes.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes)
+    nodes.push_back({node.name, node.role == Role::kArchive ? node.bulk_addresses : node.addresses});
+  return nodes;
+}
+
+// The nodes' entries that network.toml lacks, and that may give the target another state than `state`.
+std::vector<Revocation> find_conflicting_entries(const Revision& revision, CertificateState state) {
+  if (state == CertificateState::kRevoked) return {};
+  const CertificateStates states(revision.config);
+  std::vector<Revocation> entries;
+  for (const std::string& subject : revision.target.list_subjects()) {
+    const std::optional<Revocation> entry = revision.credentials.get_revocations().find_entry(subject);
+    if (entry && entry->state != state && states.get_signed_entries().is_new(*entry)) entries.push_back(*entry);
+  }
+  return entries;
+}
+
+ExitStatus report_outcomes(const Revision& revision, CertificateState state, const RevocationClient& client) {
+  if (const std::vector<std::string> names = client.list_nodes(Outcome::kOverridden); !names.empty()) {
+    spdlog::error("the grant stays revoked at {}, whose network.toml has an unsigned revocation of it",
+                  fmt::join(names, ", "));
+    return ExitStatus::kFailure;
+  }
+  for (const Identity& certificate : revision.target.certificates)
+    fmt::print("{} {}\n", get_state_name(state), certificate.serial);
+  if (revision.target.certificates.empty()) fmt::print("{} {}\n", get_state_name(state), revision.target.name);
+
+  const std::vector<std::string> unstored_names = client.list_nodes(Outcome::kNotStored);
+  if (!unstored_names.empty()) {
+    spdlog::warn("not confirmed by {}: each has the change in force, but cannot store it; see its log",
+                 fmt::join(unstored_names, ", "));
+  }
+  std::vector<std::string> silent_names = client.list_nodes(Outcome::kUnreachable);
+  const bool has_answer = silent_names.size() < revision.config.nodes.size();
+  std::ranges::copy(client.list_nodes(Outcome::kUnconfirmed), std::back_inserter(silent_names));
+  if (client.list_nodes(Outcome::kConfirmed).empty()) {
+    // Without any answer the network may be stopped, and then network.toml is all that there is to change.
+    spdlog::log(has_answer ? spdlog::level::err : spdlog::level::warn,
+                "no node has confirmed, so only network.toml is sure to have the change; repeat this command, or copy "
+                "the file to a node that is not revoked and reload it");
+    return has_answer ? ExitStatus::kFailure : ExitStatus::kSuccess;
+  }
+  if (!silent_names.empty()) {
+    spdlog::warn("not confirmed by {}; each is told when it reaches another node", fmt::join(silent_names, ", "));
+  } else if (unstored_names.empty()) {
+    fmt::print("every node has confirmed\n");
+  }
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_revoke(const RevokeOptions& options) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    FileDescriptor lock = lock_config_directory(options.config_path);
+    const Result<Revision> revision = prepare_revision(options);
+    if (!revision) return report_failure(ExitStatus::kBadUsage, revision.error());
+    const Result<> replaced = replace_text_file(options.config_path, revision->text);
+    if (!replaced) return report_failure(ExitStatus::kFailure, replaced.error());
+    lock = {};
+
+    const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
+    if (!network) return report_failure(ExitStatus::kFailure, network.error());
+    EventLoop loop;
+    RevocationClient client(create_host_environment(**network, revision->credentials), list_contacts(revision->config),
+                            revision->subjects);
+    const HostedNode hosted(loop, **network, client);
+    while (!client.is_finished()) loop.run_once();
+
+    const std::vector<Revocation> conflicting_entries = find_conflicting_entries(*revision, options.state);
+    if (conflicting_entries.empty()) return report_outcomes(*revision, options.state, client);
+    spdlog::info("the nodes have newer entries of \"{}\", which are added to {}", options.target, options.config_path);
+    const Result<> appended = append_entries(options.config_path, conflicting_entries);
+    if (!appended) return report_failure(ExitStatus::kFailure, appended.error());
+  }
+  spdlog::error("\"{}\" is not {}: another command keeps changing its state", options.target,
+                get_state_name(options.state));
+  return ExitStatus::kFailure;
+}
+
+template <CertificateState State>
+CommandAction define_command(CLI::App& command) {
+  auto options = std::make_shared<RevokeOptions>(RevokeOptions{.state = State});
+  command.add_option("--config", options->config_path, "The network.toml to change, with authority.toml beside it")
+      ->required();
+  command.add_option("NAME", options->target, "A name, for all of its certificates, or one serial")->required();
+  if (State == CertificateState::kRevoked)
+    command.add_flag("--force", options->allows_unrecorded, "Accept a name or serial that grants/ does not list");
+  command.footer(
+      "Takes effect at once: the command tells the nodes that it can reach, and they tell the others and the clients.\n"
+      "`feedrelay grants` lists the names and serials.");
+  return [options] { return run_revoke(*options); };
+}
+
+const CommandRegistration kRevokeRegistration("revoke", "Revoke a client's grant or a node's key for good",
+                                              define_command<CertificateState::kRevoked>);
+const CommandRegistration kSuspendRegistration("suspend", "Refuse a client's grant until `resume`",
+                                               define_command<CertificateState::kSuspended>);
+const CommandRegistration kResumeRegistration("resume", "End the suspension of a client's grant",
+                                              define_command<CertificateState::kResumed>);
+
+}  // namespace
+}  // namespace feedrelay

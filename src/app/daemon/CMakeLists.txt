@@ -1,0 +1,1 @@
+add_module(daemon feedrelay_archive_server feedrelay_monitoring)

@@ -1,0 +1,217 @@
+#include "app/daemon/relay_host.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "core/wire/packet_memory.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
+#include "operations/admin/revocation_file.h"
+#include "platform/host_environment.h"
+#include "platform/packet_splicer.h"
+#include "platform/signal_watcher.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kDrainTimeout = 5s;
+constexpr Duration kDrainCheckInterval = 20ms;
+// A restarted node has to be usable within 2 s.
+constexpr Duration kMaxReservationWait = 700ms;
+// Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
+constexpr double kEdgeFeedShare = 0.25;
+
+std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials) {
+  const Environment first = create_host_environment(workers.get_network(0), credentials);
+  std::vector<Environment> environments(workers.get_size(), first);
+  for (size_t index = 1; index < environments.size(); ++index) {
+    environments[index].network = &workers.get_network(index);
+    environments[index].seed = Random::draw_system_seed();
+  }
+  return environments;
+}
+
+// The declared bitrate of the feeds that `node` may have to hold.
+DataRate estimate_held_bitrate(const NetworkConfig& config, const NodeConfig& node) {
+  DataRate bitrate;
+  for (const FeedConfig& feed : config.feeds) {
+    if (node.role != Role::kIngest || feed.venue == node.venue) bitrate += feed.bitrate;
+  }
+  return node.role == Role::kEdge ? std::min(bitrate, node.uplink_rate * kEdgeFeedShare) : bitrate;
+}
+
+// Returns when the memory is ready, or else after kMaxReservationWait, while the thread goes on.
+std::jthread start_reserving_memory(const NodeSetup& setup) {
+  std::packaged_task<void(std::stop_token)> task(
+      [bitrate = estimate_held_bitrate(*setup.config, setup.node),
+       delay = setup.config->delay](const std::stop_token& stop) { reserve_packet_memory(bitrate, delay, stop); });
+  const std::future<void> completion = task.get_future();
+  std::jthread thread(std::move(task));
+  completion.wait_for(kMaxReservationWait);
+  return thread;
+}
+
+}  // namespace
+
+Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name) {
+  Result<NetworkConfig> loaded = load_network_config(config_path);
+  if (!loaded) return tl::unexpected(loaded.error());
+  auto config = std::make_shared<const NetworkConfig>(std::move(*loaded));
+  // The parsed file of a large network takes several times the memory of an idle node.
+  malloc_trim(0);
+  const NodeConfig* node = config->find_node(node_name);
+  if (node == nullptr) return make_error("{} has no node named \"{}\"", config_path.string(), node_name);
+  const Result<Credentials> credentials = load_node_credentials(config_path, node_name);
+  if (!credentials) return tl::unexpected(credentials.error());
+  return add_configured_revocations(*credentials, *config, config_path).map([&] {
+    open_revocation_cache(*credentials, get_node_key_path(config_path, node_name));
+    return NodeSetup{config_path, config, *node, *credentials};
+  });
+}
+
+Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
+  const NodeConfig& node = setup.node;
+  if (node.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
+  const size_t worker_count =
+      node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
+  Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
+  if (!workers) return tl::unexpected(workers.error());
+  return std::unique_ptr<RelayHost>(new RelayHost(std::move(setup), std::move(*workers)));
+}
+
+RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers)
+    : setup_(std::move(setup)),
+      is_draining_by_config_(setup_.node.is_draining),
+      memory_reserver_(start_reserving_memory(setup_)),
+      workers_(std::move(workers)),
+      relay_(create_environments(*workers_, setup_.credentials), setup_.config, workers_.get()),
+      telemetry_(setup_.node.name, setup_.config, relay_, *workers_, control_loop_,
+                 [this] { return create_summary(); }),
+      drain_check_(get_worker_loop(),
+                   [this](Instant now) {
+                     if (relay_.is_drained()) stop();
+                     return now + kDrainCheckInterval;
+                   }),
+      drain_timeout_(control_loop_, [this](Instant) {
+        spdlog::warn("peers still pull from this node after {} s of draining", to_seconds(kDrainTimeout));
+        stop();
+        return kNever;
+      }) {}
+
+Result<> RelayHost::run(RelayHooks hooks) {
+  hooks_ = std::move(hooks);
+  const SignalWatcher signals(control_loop_, list_stop_signals({SIGHUP}), [this](Instant now, int signal_number) {
+    if (signal_number == SIGHUP) return reload_config();
+    return is_stopping_ ? stop() : start_draining(now);
+  });
+  std::vector<Node*> nodes;
+  for (size_t index = 0; index < workers_->get_size(); ++index) {
+    nodes.push_back(&relay_.get_worker(index));
+    WorkerTuner& tuner =
+        tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
+    monitor_.add_worker(
+        workers_->get_loop(index), workers_->get_network(index),
+        [this, index](Instant now) {
+          NodeStatus status = relay_.get_status(now, index);
+          if (index == 0 && hooks_.list_publishers) status.publishers = hooks_.list_publishers(now);
+          return status;
+        },
+        [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
+  }
+  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory, setup_.credentials);
+  const Result<std::unique_ptr<AdminServer>> admin_server = start_admin_server();
+  if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
+  if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);
+
+  post_delay();
+  workers_->start(nodes);
+  spdlog::info("{} {} is running on {} with {} worker(s)", get_role_name(setup_.node.role), setup_.node.name,
+               setup_.node.get_listen_addresses()[0].to_string(), nodes.size());
+  control_loop_.run();
+  workers_->stop();
+  spdlog::info("stopped");
+  return {};
+}
+
+Result<std::unique_ptr<AdminServer>> RelayHost::start_admin_server() {
+  AdminOptions options{get_admin_address(setup_.node), setup_.node.name, std::string(get_role_name(setup_.node.role)),
+                       [this](StatusReport& report) { write_status(report); }};
+  if (setup_.node.role == Role::kGateway) {
+    options.format_network_view = [this] { return telemetry_.format_network_view(); };
+    options.format_version_view = [this] { return telemetry_.format_version_view(); };
+  }
+  if (setup_.node.role == Role::kGateway || setup_.node.role == Role::kArchive) {
+    options.encode_records = std::bind_front(&RecordService::encode_records, &telemetry_.get_records());
+    options.format_report = std::bind_front(&RecordService::format_report, &telemetry_.get_records());
+  }
+  return AdminServer::start(std::move(options));
+}
+
+void RelayHost::write_status(StatusReport& report) {
+  const StatusSection root = report.get_root();
+  const bool is_draining = is_stopping_ || is_draining_by_config_;
+  root.add_text("region", setup_.node.region);
+  root.add_flag("draining", "Whether the node asks its downstream peers to leave.", is_draining);
+  root.add_flag("config_current", "Whether the last reload of the configuration succeeded.", is_config_current_);
+  if (is_draining) report.add_problem("the node is draining");
+  monitor_.write_status(report);
+  if (setup_.node.role == Role::kGateway)
+    monitor_.write_off_air_feeds(*telemetry_.get_config(), root.add_section("network"));
+  telemetry_.get_records().write_status(report);
+  if (hooks_.write_status) hooks_.write_status(report);
+}
+
+NodeSummary RelayHost::create_summary() {
+  StatusReport hook_report;
+  if (hooks_.write_status) hooks_.write_status(hook_report);
+  if (setup_.node.role == Role::kArchive) telemetry_.get_records().write_status(hook_report);
+  const NodeSample sample = monitor_.get_sample();
+  std::vector<std::string> problems = hook_report.get_problems();
+  // The network view shows a feed that does not flow once, and not at each node.
+  for (std::string& problem : find_own_problems(read_monotonic_clock(), sample)) problems.push_back(std::move(problem));
+  NodeConfig node = setup_.node;
+  node.is_draining = is_stopping_ || is_draining_by_config_;
+  return summarize_node(node, sample, problems, hooks_.get_save_lags ? hooks_.get_save_lags() : SaveLags{});
+}
+
+void RelayHost::reload_config() {
+  Result<NetworkConfig> loaded = load_network_config(setup_.config_path);
+  const Result<> validity =
+      loaded
+          .and_then(
+              [&](const NetworkConfig& config) { return validate_reload(*setup_.config, config, setup_.node.name); })
+          .and_then([&] { return add_configured_revocations(setup_.credentials, *loaded, setup_.config_path); });
+  is_config_current_ = validity.has_value();
+  if (!validity) {
+    spdlog::error("the new configuration is rejected and the old one stays: {}", validity.error().message);
+    return;
+  }
+  setup_.config = std::make_shared<const NetworkConfig>(std::move(*loaded));
+  is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
+  telemetry_.set_config(setup_.config);
+  post_delay();
+  workers_->post(0, [this, config = setup_.config](Instant now) {
+    relay_.set_config(now, config);
+    if (hooks_.on_reload) hooks_.on_reload(now, config);
+    spdlog::info("reloaded {}", setup_.config_path.string());
+  });
+}
+
+void RelayHost::post_delay() {
+  for (size_t index = 0; index < tuners_.size(); ++index)
+    workers_->post(index, [&tuner = tuners_[index], config = setup_.config](Instant) { tuner.set_config(*config); });
+}
+
+void RelayHost::start_draining(Instant now) {
+  spdlog::info("draining; a second signal stops the node at once");
+  is_stopping_ = true;
+  drain_timeout_.set_deadline(now + kDrainTimeout);
+  workers_->post(0, [this](Instant worker_now) {
+    relay_.start_draining(worker_now);
+    drain_check_.set_deadline(worker_now + kDrainCheckInterval);
+  });
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,88 @@
+// Runs one Relay as a daemon: worker threads, the admin server, configuration reload and draining.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "app/daemon/telemetry_service.h"
+#include "app/daemon/worker_tuner.h"
+#include "operations/monitoring/admin_server.h"
+#include "operations/monitoring/node_monitor.h"
+#include "platform/worker_pool.h"
+#include "roles/relay/relay.h"
+
+namespace feedrelay {
+
+struct NodeSetup {
+  std::filesystem::path config_path;
+  std::shared_ptr<const NetworkConfig> config;
+  NodeConfig node;
+  Credentials credentials;
+};
+
+// Reads the configuration and the node's key. Every failure is a configuration error.
+Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name);
+
+// What an archive adds to its relay. Each may be empty.
+struct RelayHooks {
+  // These two are called on the admin server's thread and on the thread of run.
+  std::function<void(StatusReport& report)> write_status;
+  // Per feed, the age of the oldest unsaved packet.
+  std::function<SaveLags()> get_save_lags;
+  // Those that reach the archive and no ingest. Called on the thread of worker 0.
+  std::function<std::vector<PublisherStatus>(Instant now)> list_publishers;
+  // Called on the thread of worker 0, after Relay::set_config.
+  std::function<void(Instant now, const std::shared_ptr<const NetworkConfig>& config)> on_reload;
+  std::filesystem::path record_directory;  // Where the delivery records are kept.
+};
+
+class RelayHost {
+ public:
+  // Binds the node's UDP addresses and creates the relay.
+  static Result<std::unique_ptr<RelayHost>> open(NodeSetup setup);
+
+  // Before and after run, the calling thread may act as worker 0, for instance to call Relay::set_tap or to add a
+  // Timer.
+  Relay& get_relay() { return relay_; }
+  EventLoop& get_worker_loop() { return workers_->get_loop(0); }
+
+  // Starts the workers and the admin server, and handles signals on the calling thread. SIGHUP reloads the
+  // configuration. SIGTERM and SIGINT start draining; run returns once the relay is drained, after a timeout, or at a
+  // second signal. All threads have ended when it returns.
+  Result<> run(RelayHooks hooks = {});
+  // Makes run return without draining. Callable from any thread.
+  void stop() { control_loop_.stop(); }
+
+ private:
+  RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers);
+
+  Result<std::unique_ptr<AdminServer>> start_admin_server();
+  void write_status(StatusReport& report);
+  NodeSummary create_summary();
+  void reload_config();
+  void post_delay();
+  void start_draining(Instant now);
+
+  NodeSetup setup_;  // Only `config` changes, on the thread of run.
+  RelayHooks hooks_;
+  std::atomic<bool> is_draining_by_config_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_config_current_ = true;
+
+  EventLoop control_loop_;
+  std::jthread memory_reserver_;
+  std::unique_ptr<WorkerPool> workers_;
+  Relay relay_;
+  std::deque<WorkerTuner> tuners_;
+  NodeMonitor monitor_;
+  TelemetryService telemetry_;
+  Timer drain_check_;    // On worker 0.
+  Timer drain_timeout_;  // On the control loop.
+};
+
+}  // namespace feedrelay

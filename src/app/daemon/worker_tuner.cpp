@@ -1,0 +1,31 @@
+#include "app/daemon/worker_tuner.h"
+
+namespace feedrelay {
+
+void WorkerTuner::set_config(const NetworkConfig& config) {
+  worker_.delay = config.delay;
+  host_load_.set_peer_count(static_cast<size_t>(std::ranges::count(config.nodes, Role::kEdge, &NodeConfig::role)));
+  update_batching_interval();
+}
+
+void WorkerTuner::apply_sample(const NodeSample& sample) {
+  relay_.set_utilization(worker_.worker_index, sample.busy_fractions.front());
+  const Duration elapsed = sample.time - std::exchange(sample_time_, sample.time);
+  const uint64_t previous_count = std::exchange(received_count_, sample.udp.received_datagrams);
+  worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);
+  if (worker_.role == Role::kEdge && worker_.worker_index == 0) {
+    relay_.set_host_utilization(std::max(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks),
+                                         quota_ ? quota_->measure_usage(sample.time) : 0));
+  }
+  worker_.waits_for_cores = host_load_.has_contention();
+  update_batching_interval();
+}
+
+void WorkerTuner::update_batching_interval() {
+  const BatchingPolicy policy = choose_batching_policy(worker_);
+  loop_.set_batching_interval(policy.interval, [this, policy] {
+    return relay_.is_pacing(worker_.worker_index) ? policy.pacing_timer_slack : policy.timer_slack;
+  });
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(archive_deletion feedrelay_archive_replay)

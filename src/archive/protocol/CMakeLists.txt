@@ -1,0 +1,1 @@
+add_module(archive_protocol feedrelay_storage feedrelay_feed feedrelay_bulk)

@@ -1,0 +1,1 @@
+add_module(archive_replay feedrelay_archive_protocol)

@@ -1,0 +1,142 @@
+#include "archive/replay/recording_survey.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+constexpr Duration kListInterval = 300ms;
+// Long enough for a time range that ends now to be saved. One that ends later is not waited for.
+constexpr Duration kMaxGrowthWait = 5s;
+// A publisher that stopped this recently may be restarting, and is then about to report the end of its last epoch.
+constexpr Duration kMaxRestartTime = 10s;
+// For archives whose replies are not needed for vouching. Longer than a handshake and a listing across an ocean.
+constexpr Duration kMaxReplyWait = 3s;
+
+}  // namespace
+
+RecordingSurvey::RecordingSurvey(const Environment& environment, Selection selection,
+                                 const std::vector<NodeContact>& archives, Duration timeout, SurveyPurpose purpose,
+                                 Callbacks callbacks)
+    : environment_(environment),
+      selection_(std::move(selection)),
+      timeout_(timeout),
+      purpose_(purpose),
+      callbacks_(std::move(callbacks)),
+      endpoint_(environment) {
+  for (const NodeContact& contact : archives) archives_.push_back({ArchiveLink(contact, environment.uplinks)});
+}
+
+void RecordingSurvey::process_messages(Instant now) {
+  if (!start_time_) start_time_ = now;
+  endpoint_.poll(now);
+  for (size_t index = 0; index < archives_.size(); ++index) process_archive(now, index);
+  if (!listing_) update_listing(now);
+}
+
+void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
+  SurveyedArchive& archive = archives_[archive_index];
+  if (archive.link.replace_closed_channel(now, endpoint_)) {
+    archive.request_time = kLongAgo;
+    archive.received_part_count = 0;
+    ++reply_version_;
+    if (replies_.erase(archive.link.get_name()) > 0) callbacks_.on_disconnect(now, archive_index);
+  }
+  for (const Buffer& message : archive.link.take_messages()) {
+    if (std::optional<ListReply> reply = decode_message<ListReply>(message)) {
+      add_reply_part(now, archive, std::move(*reply));
+    } else if (const auto refusal = decode_message<RequestRefusal>(message)) {
+      refusal_ = fmt::format("{} refused the request: {}", archive.link.get_name(), refusal->reason);
+    } else {
+      callbacks_.on_message(now, archive_index, message);
+    }
+  }
+  const auto has_problem = [](const SurveyedArchive& other) { return !other.link.get_certificate_problem().empty(); };
+  if (has_problem(archive) &&
+      (std::ranges::all_of(archives_, has_problem) || (replies_.empty() && now >= *start_time_ + timeout_))) {
+    refusal_ = fmt::format("cannot connect to {}: {}", archive.link.get_name(), archive.link.get_certificate_problem());
+  }
+}
+
+void RecordingSurvey::add_reply_part(Instant now, SurveyedArchive& archive, ListReply part) {
+  ListReply& reply = archive.partial_reply;
+  if (archive.received_part_count++ == 0) {
+    reply = std::move(part);
+  } else {
+    std::ranges::move(part.streams, std::back_inserter(reply.streams));
+    std::ranges::move(part.orders, std::back_inserter(reply.orders));
+  }
+  if (archive.received_part_count < reply.part_count) return;
+  archive.received_part_count = 0;
+  replies_[archive.link.get_name()] = std::exchange(reply, {});
+  ++reply_version_;
+  archive.request_time = now + kListInterval;
+}
+
+void RecordingSurvey::update_listing(Instant now) {
+  const Duration waited = now - *start_time_;
+  if (std::exchange(listed_version_, reply_version_) != reply_version_) {
+    newest_listing_ =
+        compute_listing(selection_, replies_, purpose_, environment_.credentials.get_identity().grant.not_before);
+  }
+  Listing& listing = newest_listing_;
+  const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);
+  const bool awaits_replies =
+      waited < kMaxReplyWait &&
+      (((purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) && replies_.size() < archives_.size()) ||
+       lacks_recent_offer());
+  if (waited >= timeout_ || (listing.problems.empty() && !awaits_growth && !awaits_replies))
+    listing_ = std::move(listing);
+}
+
+// Only an offer from after the survey's start tells a deletion all that a connected publisher has published before it.
+bool RecordingSurvey::lacks_recent_offer() const {
+  if (purpose_ != SurveyPurpose::kDeletion || selection_.feed.empty()) return false;
+  std::map<EpochId, bool> has_recent_offer;
+  for (const auto& [name, reply] : replies_) {
+    for (const ListedStream& listed : reply.streams) {
+      const std::optional<EpochMarks>& marks = listed.summary.knowledge.marks;
+      if (listed.save_lag && marks && !marks->has_ended)
+        has_recent_offer[listed.summary.stream.epoch] |= listed.has_recent_offer;
+    }
+  }
+  return std::ranges::any_of(has_recent_offer, [](const auto& entry) { return !entry.second; });
+}
+
+// This host's clock may be wrong, so the archives' clocks tell what is recent.
+bool RecordingSurvey::may_settle(const Listing& listing) const {
+  if (purpose_ == SurveyPurpose::kDeletion && !listing.unsaved_boundary.empty()) return true;
+  return !listing.doubts.empty() && std::ranges::any_of(replies_, [&](const auto& entry) {
+    const WallTime wall_time = entry.second.wall_time;
+    return (listing.is_still_growing || listing.last_doubt_time > wall_time - kMaxRestartTime) &&
+           (!selection_.to || *selection_.to < wall_time + kMaxGrowthWait);
+  });
+}
+
+Instant RecordingSurvey::poll(Instant now) {
+  Instant deadline = now + kListInterval;
+  for (SurveyedArchive& archive : archives_) {
+    if (BulkChannel* const channel = archive.link.find_channel()) {
+      if (now >= archive.request_time) {
+        archive.request_time = kNever;
+        // Times cost the archive disk reads, and matter only until the listing is fixed.
+        channel->send(ListRequest{.feed = selection_.feed,
+                                  .needs_times = !listing_,
+                                  .from = selection_.from,
+                                  .to = selection_.to,
+                                  .needs_keyframe = selection_.starts_at_keyframe,
+                                  .needs_orders = !listing_ && purpose_ == SurveyPurpose::kDeletion,
+                                  .operator_signature = operator_signature_});
+      }
+      deadline = std::min(deadline, archive.request_time);
+    }
+    deadline = std::min(deadline, archive.link.poll(now));
+  }
+  return std::min(deadline, endpoint_.poll(now));
+}
+
+void RecordingSurvey::close() {
+  for (SurveyedArchive& archive : archives_) archive.link.close();
+}
+
+}  // namespace feedrelay

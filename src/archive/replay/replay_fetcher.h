@@ -1,0 +1,93 @@
+// Reads the packets of several epochs from the archives, each epoch in order, and decides when to give up on a hole.
+#pragma once
+
+#include <variant>
+
+#include "archive/protocol/fetch.h"
+#include "archive/replay/recording_survey.h"
+
+namespace feedrelay {
+
+class ReplayFetcher {
+ public:
+  struct Gap {
+    SequenceRange range;
+  };
+  struct Wait {
+    Instant deadline;
+  };
+  struct End {};
+  using Item = std::variant<PacketRun, Gap, Wait, End>;
+
+  // A hole that may still be filled is waited for until nothing has changed for `timeout`.
+  ReplayFetcher(RecordingSurvey& survey, Duration timeout);
+
+  // The first call starts to fetch `packets`. After End, the next call starts again. Sets of one stream that are read
+  // at the same time have disjoint bounds.
+  Item take_item(Instant now, const StreamKey& stream, const RangeSet& packets);
+  // True if any archive has ever said so, even one that has been lost since.
+  bool is_deleted(const StreamKey& stream, Sequence sequence) const;
+  // True if the packet is deleted or withheld.
+  bool is_unavailable(const StreamKey& stream, Sequence sequence) const;
+  // The packets that an archive withholds until a deletion is resolved.
+  const RangeSet& get_withheld(const StreamKey& stream) const { return get_limits(stream).withheld; }
+  // An archive has said that the earlier packets are from before the grant. take_item skips them.
+  Sequence get_granted_begin(const StreamKey& stream) const { return get_limits(stream).granted_begin; }
+  // Returns when to call it again.
+  Instant send_requests(Instant now);
+
+  // The survey's callbacks.
+  void process_reply(Instant now, size_t archive_index, Bytes message);
+  void cancel_requests(Instant now, size_t archive_index);
+
+ private:
+  // What one archive can supply of one stream.
+  struct Supply {
+    RangeSet held;  // By its newest listing, less what it has failed to return since.
+    RangeSet requested;
+    RangeSet failed;  // Listed, and yet not returned. They are requested again, and do not prolong the wait.
+  };
+  struct StreamLimits {
+    RangeSet deleted;
+    RangeSet withheld;
+    Sequence granted_begin = 0;
+  };
+  struct Reader {
+    RangeSet remaining;  // Not taken yet.
+    RangeSet missing;    // Not received yet.
+    std::map<Sequence, PacketRun> ready;
+    std::vector<Supply> supplies;  // By archive index.
+    bool is_recording = false;
+    Sequence withheld_begin = 0;  // Nothing from here on is requested before `retry_time`.
+    Instant retry_time = kLongAgo;
+    uint64_t hole_size = 0;
+    Instant change_time;  // When a source was last lost or a hole last shrank. Holes are waited for from then.
+
+    RangeSet find_holes() const;
+  };
+  struct Source {
+    FetchClient client;
+    Duration stalled_time{};  // Since its last reply.
+    Duration idle_time{};     // For which it had requests and sent nothing, less what its replies have made up for.
+    std::optional<Instant> idle_start;
+    bool is_slow = false;
+  };
+
+  const StreamLimits& get_limits(const StreamKey& stream) const;
+  void read_listings(Instant now);
+  void read_listings(Instant now, const StreamKey& stream, Reader& reader);
+  Item take_hole(Instant now, const StreamKey& stream, Reader& reader);
+  void add_result(Instant now, size_t archive_index, Reader& reader, FetchResult result);
+  void review_source(Instant now, size_t archive_index, BulkChannel& channel);
+  void request_packets(Instant now, const StreamKey& stream, Reader& reader);
+
+  RecordingSurvey& survey_;
+  const Duration timeout_;
+  std::vector<Source> sources_;
+  std::vector<size_t> preference_;  // Archive indexes. One that is slow or stalls moves to the end.
+  std::map<std::pair<StreamKey, Sequence>, Reader> readers_;  // By their first packets.
+  std::map<StreamKey, StreamLimits> limits_;
+  std::optional<uint64_t> reply_version_;
+};
+
+}  // namespace feedrelay

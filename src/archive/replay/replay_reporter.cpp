@@ -1,0 +1,251 @@
+#include "archive/replay/replay_reporter.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "archive/replay/completeness.h"
+
+namespace feedrelay {
+namespace {
+
+using Step = ReplayAssembler::Step;
+
+// An open or deleted end of the selection is the first or last packet of `listing`.
+SequenceRange find_selected_times(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
+                                  const EpochTimeline& timeline) {
+  const auto get_first_time = [&](const RecordedEpoch& recorded) {
+    const MergedEpoch& epoch = epochs.at({recorded.feed, recorded.epoch});
+    const bool has_start = recorded.range.begin <= epoch.published.begin;
+    return (has_start ? epoch.first_time : recorded.first_timestamp) + timeline.get_shift(recorded.epoch);
+  };
+  const auto get_last_time = [&](const RecordedEpoch& recorded) {
+    return recorded.last_timestamp + timeline.get_shift(recorded.epoch);
+  };
+  const RecordedEpoch& first = *std::ranges::min_element(listing.epochs, {}, get_first_time);
+  const RecordedEpoch& last = *std::ranges::max_element(listing.epochs, {}, get_last_time);
+  WallTime begin = selection.from ? *selection.from + timeline.get_shift(first.epoch) : get_first_time(first);
+  WallTime end = selection.to ? *selection.to + timeline.get_shift(last.epoch) : get_last_time(last);
+  if (epochs.at({first.feed, first.epoch}).knowledge.deleted.contains(first.range.begin - 1))
+    begin = std::max(begin, get_first_time(first));
+  if (epochs.at({last.feed, last.epoch}).knowledge.deleted.contains(last.range.end))
+    end = std::min(end, get_last_time(last));
+  return begin < end ? SequenceRange{AirTime::to_position(begin), AirTime::to_position(end)} : SequenceRange{};
+}
+
+bool is_pause(SequenceRange times) {
+  return AirTime::to_time(times.end) - AirTime::to_time(times.begin) > kMaxSeamlessPause;
+}
+
+}  // namespace
+
+ReplayReporter::ReplayReporter(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
+                               const EpochTimeline& timeline, const ReplayParts& parts, const ReplayFetcher& fetcher,
+                               ReplayListener& listener, ReplayResult& result)
+    : selection_(selection),
+      epochs_(epochs),
+      timeline_(timeline),
+      parts_(parts),
+      fetcher_(fetcher),
+      listener_(listener),
+      result_(result),
+      selected_times_(find_selected_times(selection, listing, epochs, timeline)) {
+  for (const RecordedEpoch& epoch : listing.epochs)
+    unread_[epoch.epoch] = epochs.at({epoch.feed, epoch.epoch}).held.get_intersection({epoch.range});
+  for (const ReplayPart& part : parts) {
+    states_.push_back({RangeSet{part.selected}.get_difference(epochs.at(part.stream).held)});
+    if (part.side && !states_.back().missing.is_empty()) incomplete_side_indexes_.insert(states_.size() - 1);
+    if (!part.side || !part.side->fork_epoch) continue;
+    const SequenceRange range = intersect_ranges(part.selected, epochs.at(part.stream).published);
+    if (!range.is_empty()) listener.on_fork(part.stream.epoch, range, *part.side->fork_epoch);
+  }
+}
+
+void ReplayReporter::add_run(size_t part_index, SequenceRange range) {
+  range = intersect_ranges(range, parts_[part_index].selected);
+  if (range.is_empty()) return;
+  result_.saved_count += range.get_size();
+  unread_[parts_[part_index].stream.epoch].remove(range);
+  states_[part_index].missing.remove(range);
+}
+
+void ReplayReporter::add_hole(size_t part_index, SequenceRange range) {
+  range = intersect_ranges(range, parts_[part_index].selected);
+  unread_[parts_[part_index].stream.epoch].remove(range);
+  states_[part_index].missing.add(range);
+  if (parts_[part_index].side) incomplete_side_indexes_.insert(part_index);
+}
+
+// A hole at either end of the range may have been filled with packets that lie outside the time range.
+bool ReplayReporter::is_selected(const Step& step) const {
+  const WallTime timestamp = step.record.timestamp;
+  return parts_[step.part_index].selected.contains(step.record.sequence) &&
+         (!selection_.from || timestamp >= *selection_.from || selection_.starts_at_keyframe) &&
+         (!selection_.to || timestamp < *selection_.to);
+}
+
+Instant ReplayReporter::report_step(Instant now, const Step& step) {
+  const ReplayPart& part = parts_[step.part_index];
+  const Sequence sequence = step.record.sequence;
+  if (step.kind == Step::Kind::kPacket) report_earlier_gaps(now, step);
+  if (!is_selected(step)) {
+    result_.saved_count -= part.selected.contains(sequence) ? 1 : 0;
+  } else if (step.kind == Step::Kind::kDuplicate) {
+    ++result_.duplicate_count;
+  } else if (step.kind == Step::Kind::kAlternate) {
+    add_alternate(step);
+  } else if (fetcher_.is_unavailable(part.stream, sequence)) {
+    // A slow output takes a packet long after it was fetched.
+    --result_.saved_count;
+    add_hole(step.part_index, {sequence, sequence + 1});
+    return now;
+  } else if (const Instant ready_time = deliver_packet(now, step); ready_time > now) {
+    return ready_time;
+  }
+  if (step.kind == Step::Kind::kPacket) last_packet_ = {step.part_index, step.time};
+  return now;
+}
+
+Instant ReplayReporter::deliver_packet(Instant now, const Step& step) {
+  const ReplayPart& part = parts_[step.part_index];
+  const PacketRecord& record = step.record;
+  const PacketHeader header{part.stream.epoch, record.sequence, record.timestamp, record.is_keyframe, record.rtp_step};
+  if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+  ReplaySource source;
+  if (!names_packets(selection_)) {
+    source.has_aired = !part.side || part.side->air_time.contains(AirTime::to_position(record.timestamp));
+    if (!part.side && record.sequence == part.first_sequence) source.join = part.join;
+  }
+  if (source_ && last_packet_ && step.follows_cut && (part.side || parts_[last_packet_->part_index].side))
+    listener_.on_discontinuity(header);
+  if (std::exchange(source_, std::pair(header.epoch, source.has_aired)) != std::pair(header.epoch, source.has_aired))
+    listener_.on_source(header, source);
+  listener_.on_packet(now, header, record.payload);
+  ++result_.packet_count;
+  has_estimated_packet_ |= step.is_estimated;
+  return now;
+}
+
+void ReplayReporter::report_earlier_gaps(Instant now, const Step& step) {
+  const ReplayPart& part = parts_[step.part_index];
+  const Sequence sequence = step.record.sequence;
+  for (; !part.side && segment_index_ < step.part_index; ++segment_index_)
+    report_missing(now, segment_index_, states_[segment_index_].missing);
+  // A later copy of the stream continues after a pause in which nothing is missing.
+  const bool is_join = !part.side && sequence == part.first_sequence && !step.follows_cut;
+  const SequenceRange times = get_times_until(step.time - (is_join ? std::max(part.lag, Duration{}) : Duration{}));
+  if (is_pause(times) || step.follows_cut || !last_packet_) report_break(now, times);
+  const RangeSet& missing = states_[step.part_index].missing;
+  if (missing.is_empty() || missing.get_bounds().begin >= sequence || fetcher_.is_unavailable(part.stream, sequence))
+    return;
+  const RangeSet earlier = missing.get_intersection({{0, sequence}});
+  if (!part.side) {
+    report_missing(now, step.part_index, earlier);
+  } else if (missing.contains(sequence - 1) && (!last_packet_ || last_packet_->part_index == step.part_index)) {
+    report_missing(now, step.part_index, {earlier.get_ranges().back()});
+  }
+}
+
+SequenceRange ReplayReporter::get_times_until(WallTime time) const {
+  const Sequence begin = last_packet_ ? AirTime::to_position(last_packet_->time) + 1 : selected_times_.begin;
+  return {begin, std::max(begin, AirTime::to_position(time))};
+}
+
+// A hole of a side range is a gap only where the output would have had its packets.
+void ReplayReporter::report_break(Instant now, SequenceRange times) {
+  if (is_pause(times)) pauses_.add(times);
+  times = intersect_ranges(times, selected_times_);
+  if (times.is_empty()) return;
+  for (const size_t index : incomplete_side_indexes_) {
+    const ReplayPart& part = parts_[index];
+    RangeSet owed;
+    for (const SequenceRange& hole : states_[index].missing.get_ranges()) {
+      // Neither bound is the time of a missing packet.
+      const auto [first_time, last_time] = epochs_.at(part.stream).find_time_bounds(hole);
+      if (AirTime::to_position(first_time + part.shift) + 1 >= times.end) break;
+      if (AirTime::to_position(last_time + part.shift) > times.begin) owed.add(hole);
+    }
+    report_missing(now, index, owed);
+  }
+}
+
+// Stuffing joins the adjacent range, or a padded stream would have an event for each picture.
+void ReplayReporter::add_alternate(const Step& step) {
+  ++result_.alternate_count;
+  missing_content_count_ += is_content_missing(step.reason) ? 1 : 0;
+  std::optional<Alternate>& alternate = states_[step.part_index].alternate;
+  const Sequence sequence = step.record.sequence;
+  if (alternate && alternate->range.end == sequence) {
+    if (alternate->reason == AlternateReason::kStuffing) alternate->reason = step.reason;
+    if (step.reason == alternate->reason || step.reason == AlternateReason::kStuffing) {
+      ++alternate->range.end;
+      return;
+    }
+  }
+  if (alternate) listener_.on_alternate(*alternate);
+  alternate = {parts_[step.part_index].stream.epoch, {sequence, sequence + 1}, step.reason};
+}
+
+void ReplayReporter::report_missing(Instant now, size_t part_index, const RangeSet& packets) {
+  const StreamKey& stream = parts_[part_index].stream;
+  // Packets from before the grant are not selected. The range may start in a hole that was filled with such packets.
+  RangeSet granted = packets.get_difference({{0, fetcher_.get_granted_begin(stream)}});
+  states_[part_index].missing = states_[part_index].missing.get_difference(packets);
+  const RangeSet withheld =
+      granted.get_intersection(fetcher_.get_withheld(stream)).get_difference(epochs_.at(stream).knowledge.deleted);
+  granted.remove(withheld);
+  withheld_count_ += withheld.count_members();
+  result_.gap_packet_count += granted.count_members();
+  for (const SequenceRange& range : withheld.get_ranges()) listener_.on_deletion_pending(stream.epoch, range);
+  for (const SequenceRange& range : granted.get_ranges()) listener_.on_gap(now, stream.epoch, range);
+}
+
+void ReplayReporter::finish(Instant now) {
+  // Without `to`, a replay ends with what is stored.
+  if (selection_.to) report_break(now, get_times_until(AirTime::to_time(selected_times_.end)));
+  for (size_t index = 0; index < parts_.size(); ++index) {
+    if (states_[index].alternate) listener_.on_alternate(*states_[index].alternate);
+    // What an archive has stored may have been saved.
+    const RangeSet& missing = states_[index].missing;
+    report_missing(
+        now, index,
+        parts_[index].side ? missing.get_intersection(epochs_.at(parts_[index].stream).get_undeleted()) : missing);
+  }
+  add_problems();
+}
+
+void ReplayReporter::add_problems() {
+  std::vector<std::string>& problems = result_.problems;
+  const RangeSet pauses = pauses_.get_intersection({selected_times_});
+  for (const auto& [stream, epoch] : epochs_) {
+    if (!is_open(epoch) || selection_.epoch.value_or(stream.epoch) != stream.epoch) continue;
+    if (!selection_.to || get_unknown_start(epoch) < *selection_.to) result_.open_epochs.push_back(stream.epoch);
+    const Sequence start = AirTime::to_position(get_unknown_start(epoch) + timeline_.get_shift(stream.epoch));
+    const RangeSet unknown_pauses = pauses.get_intersection({{start, kEndOfSequences}});
+    if (names_packets(selection_) || std::ranges::none_of(unknown_pauses.get_ranges(), is_pause)) continue;
+    problems.push_back(fmt::format(
+        "feed {} has a pause, for which epoch {} may have packets in its spool; if that is lost, an operator can end "
+        "the epoch with delete --epoch {} --first-sequence {}",
+        stream.feed, static_cast<uint64_t>(stream.epoch), static_cast<uint64_t>(stream.epoch), epoch.published.end));
+  }
+  if (withheld_count_ > 0) problems.push_back(fmt::format("{} packets are withheld for a deletion", withheld_count_));
+  if (missing_content_count_ > 0) {
+    problems.push_back(fmt::format("{} saved packets have no provable position; --epoch returns each alternate range",
+                                   missing_content_count_));
+  }
+  if (has_estimated_packet_) {
+    problems.push_back(fmt::format(
+        "two epochs of feed {} carry a loop, and were joined at the pass that is nearest in time", selection_.feed));
+  }
+  uint64_t unread_count = 0;
+  for (const auto& [id, packets] : unread_)
+    unread_count += packets.get_difference({{0, fetcher_.get_granted_begin({selection_.feed, id})}}).count_members();
+  if (unread_count > 0 ||
+      result_.saved_count != result_.packet_count + result_.duplicate_count + result_.alternate_count) {
+    problems.push_back(fmt::format(
+        "internal error: of {} saved packets, {} are returned, {} duplicates and {} alternates",
+        result_.saved_count + unread_count, result_.packet_count, result_.duplicate_count, result_.alternate_count));
+  }
+}
+
+}  // namespace feedrelay

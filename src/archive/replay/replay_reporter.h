@@ -1,0 +1,66 @@
+// Tells the listener what became of each selected packet of a replay, and checks that none is unaccounted for.
+#pragma once
+
+#include "archive/replay/replay_assembler.h"
+#include "archive/replay/replay_fetcher.h"
+#include "archive/replay/replay_listener.h"
+
+namespace feedrelay {
+
+class ReplayReporter {
+ public:
+  // All arguments outlive the reporter. `timeline` is that of `epochs`, which has only the feed of `selection`.
+  ReplayReporter(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
+                 const EpochTimeline& timeline, const ReplayParts& parts, const ReplayFetcher& fetcher,
+                 ReplayListener& listener, ReplayResult& result);
+
+  // What the fetcher has returned for a part.
+  void add_run(size_t part_index, SequenceRange range);
+  void add_hole(size_t part_index, SequenceRange range);
+  // For kPacket, kDuplicate and kAlternate. Returns when to pass the step again, or `now` if it is done.
+  Instant report_step(Instant now, const ReplayAssembler::Step& step);
+  // Reports the rest, and adds the problems to the result.
+  void finish(Instant now);
+
+ private:
+  struct PartState {
+    RangeSet missing;                    // Selected, and neither read nor reported.
+    std::optional<Alternate> alternate;  // It may still grow.
+  };
+  struct LastPacket {
+    size_t part_index = 0;
+    WallTime time;
+  };
+
+  bool is_selected(const ReplayAssembler::Step& step) const;
+  Instant deliver_packet(Instant now, const ReplayAssembler::Step& step);
+  void report_earlier_gaps(Instant now, const ReplayAssembler::Step& step);
+  // The time from the last packet on, as in AirTime.
+  SequenceRange get_times_until(WallTime time) const;
+  void report_break(Instant now, SequenceRange times);
+  void add_alternate(const ReplayAssembler::Step& step);
+  void report_missing(Instant now, size_t part_index, const RangeSet& packets);
+  void add_problems();
+
+  const Selection& selection_;
+  const MergedEpochs& epochs_;
+  const EpochTimeline& timeline_;
+  const ReplayParts& parts_;
+  const ReplayFetcher& fetcher_;
+  ReplayListener& listener_;
+  ReplayResult& result_;
+  std::vector<PartState> states_;             // By part index.
+  std::map<EpochId, RangeSet> unread_;        // What the listing has selected and an archive holds.
+  size_t segment_index_ = 0;                  // The earlier segments' gaps are reported.
+  std::set<size_t> incomplete_side_indexes_;  // Of the side ranges that have had missing packets.
+  // The times are on the common axis, and as in AirTime.
+  SequenceRange selected_times_;
+  RangeSet pauses_;                                                // Of the output, longer than kMaxSeamlessPause.
+  std::optional<LastPacket> last_packet_;                          // Of the output, or of its context.
+  std::optional<std::pair<EpochId, std::optional<bool>>> source_;  // Of the last delivered packet.
+  uint64_t withheld_count_ = 0;
+  uint64_t missing_content_count_ = 0;  // Among the alternates.
+  bool has_estimated_packet_ = false;
+};
+
+}  // namespace feedrelay

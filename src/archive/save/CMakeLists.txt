@@ -1,0 +1,1 @@
+add_module(archive_save feedrelay_archive_protocol)

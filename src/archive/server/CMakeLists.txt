@@ -1,0 +1,1 @@
+add_module(archive_server feedrelay_archive_protocol feedrelay_roles_relay)

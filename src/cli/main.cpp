@@ -1,7 +1,0 @@
-#include "cli/command.h"
-#include "cli/process_setup.h"
-
-int main(int argument_count, char** arguments) {
-  feedrelay::prepare_process();
-  return static_cast<int>(feedrelay::run_command_line(argument_count, arguments));
-}

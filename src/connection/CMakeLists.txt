@@ -1,1 +1,0 @@
-add_module(connection feedrelay_security)

@@ -1,0 +1,1 @@
+add_module_group(admission protocol directory edge client)

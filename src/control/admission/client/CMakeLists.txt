@@ -1,0 +1,1 @@
+add_module(admission_client feedrelay_admission_protocol)

@@ -1,0 +1,1 @@
+add_module(admission_directory feedrelay_admission_protocol)

@@ -1,0 +1,46 @@
+// A directory's choice of edges for a subscriber.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/admission/directory/region_view.h"
+#include "core/base/random.h"
+
+namespace feedrelay {
+
+struct PlacementQuery {
+  Instant now;
+  FeedKey feed = 0;
+  DataRate bitrate;
+  std::span<const std::string> excluded_edges;
+};
+
+// The edge that should serve a new subscription, or null if none has room. Prefers an edge that carries the feed,
+// unless that edge is well above the region's mean cost or mean load. Linear in the number of edges.
+EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query);
+// The load that select_primary_edge can place, in subscriptions of at least query.bitrate.
+DataRate sum_edge_room(const RegionView& region, const PlacementQuery& query);
+// Why select_primary_edge has returned null.
+Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query);
+
+// The draws below name draining edges last. They take failovers, and are part of the reserve.
+
+// Draws up to `count` distinct edges with a probability proportional to their room, so that the subscribers of a failed
+// edge spread. A few consecutive placements of a feed, counted by `placement_index`, get the same result at every
+// gateway, so that the failure opens the feed on few edges. Linear in the number of edges.
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            uint64_t placement_index);
+// Draws independently and in constant time, from a sample of the edges, and without those that have much less room than
+// the others.
+std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                            Random& random);
+// Draws independently, for a subscriber whose edges have failed. Leaves out edges whose report is overdue. Those that
+// have just reported come first, and the excluded ones last. Full ones follow, where it may displace a lower rank.
+std::vector<NodeContact> draw_failover_edges(const RegionView& region, const PlacementQuery& query, size_t count,
+                                             Random& random);
+// The edges with the most free rate, and those that serve the lowest ranks. Linear in the number of edges.
+std::vector<Vacancy> list_vacancies(const RegionView& region, const PlacementQuery& query);
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(admission_edge feedrelay_admission_protocol)

@@ -1,0 +1,1 @@
+add_module(admission_protocol feedrelay_routing)

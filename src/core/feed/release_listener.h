@@ -1,0 +1,33 @@
+// The receiver of a subscription's packets and events, in stream order.
+#pragma once
+
+#include <span>
+
+#include "core/base/epoch_link.h"
+#include "core/base/ids.h"
+#include "core/base/units.h"
+#include "core/wire/media_key.h"
+#include "core/wire/packet.h"
+
+namespace feedrelay {
+
+class ReleaseListener {
+ public:
+  virtual ~ReleaseListener() = default;
+  // `packets` have consecutive sequence numbers, and their slot is now. Packet::decrypt with `key` gives the payloads.
+  // The first is late after `deadline`. The deadlines of the others follow from their timestamps.
+  virtual void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
+                          const MediaKey& key) = 0;
+  virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
+  // A packet that had arrived is dropped, because this thread ran `lateness` after its slot. A gap follows.
+  virtual void on_late_packet(Duration /*lateness*/) {}
+  // Describes the change that on_epoch_changed reports next.
+  virtual void on_epoch_join(JoinFlags /*flags*/) {}
+  // Not called for the first epoch of a subscription.
+  virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;
+  virtual void on_signal_changed(Instant now, bool has_signal) = 0;
+  // The publisher runs, but has had no packet from its encoder for the recent slots; or it has one again.
+  virtual void on_source_changed(Instant /*now*/, bool /*is_silent*/) {}
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,67 @@
+#include "core/security/revocation.h"
+
+#include <tuple>
+
+#include "core/wire/codec.h"
+
+namespace feedrelay {
+namespace {
+
+std::string format_name_subject(const std::string& name, bool is_node, bool is_revocation) {
+  return std::string(is_revocation ? "revoked " : "suspended ") + (is_node ? "node " : "client ") + name;
+}
+
+}  // namespace
+
+// The label separates these signatures from those of certificates, whose input starts with a DER SEQUENCE tag.
+Buffer Revocation::encode_signed_bytes() const {
+  Buffer bytes;
+  MessageWriter{bytes}(std::string("feedrelay revocation"), serial, state, concerns_node, version);
+  if (!name.empty()) MessageWriter{bytes}(name);
+  return bytes;
+}
+
+std::string Revocation::get_subject() const {
+  return name.empty() ? serial : format_name_subject(name, concerns_node, state == CertificateState::kRevoked);
+}
+
+bool Revocation::supersedes(const Revocation& other) const {
+  const auto get_rank = [](const Revocation& entry) {
+    return std::tuple(entry.state == CertificateState::kRevoked, entry.concerns_node, entry.version, entry.state);
+  };
+  return get_rank(*this) > get_rank(other);
+}
+
+std::vector<std::string> list_subjects(const Identity& identity) {
+  return {identity.serial, format_name_subject(identity.name, identity.is_node, true),
+          format_name_subject(identity.name, identity.is_node, false)};
+}
+
+uint64_t to_version(WallTime time) { return static_cast<uint64_t>(time.time_since_epoch() / 1ms); }
+
+bool RevocationSet::is_new(const Revocation& entry) const {
+  const Revocation* const current = find_entry(entry.get_subject());
+  return current == nullptr || entry.supersedes(*current);
+}
+
+void RevocationSet::add_entry(const Revocation& entry) {
+  if (is_new(entry)) entries_[entry.get_subject()] = entry;
+}
+
+const Revocation* RevocationSet::find_entry(const std::string& subject) const {
+  const auto current = entries_.find(subject);
+  return current != entries_.end() ? &current->second : nullptr;
+}
+
+std::optional<CertificateState> RevocationSet::find_state(const Identity& identity) const {
+  const Revocation* newest = nullptr;
+  for (const std::string& subject : list_subjects(identity)) {
+    const Revocation* const entry = find_entry(subject);
+    if (entry == nullptr || (!entry->name.empty() && entry->version < to_version(identity.issue_time))) continue;
+    if (entry->state == CertificateState::kRevoked) return entry->state;
+    if (newest == nullptr || entry->version > newest->version) newest = entry;
+  }
+  return newest != nullptr ? std::optional(newest->state) : std::nullopt;
+}
+
+}  // namespace feedrelay

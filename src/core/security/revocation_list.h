@@ -1,0 +1,84 @@
+// The signed revocations that one process knows, from its files and from its peers.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/error.h"
+#include "core/base/ids.h"
+#include "core/security/revocation.h"
+
+namespace feedrelay {
+
+// An append-only log, so that a peer's progress is a set of indexes. Thread-safe.
+class RevocationList {
+ public:
+  struct Digest {
+    size_t size = 0;     // Of the log.
+    uint64_t value = 0;  // Equal for lists with the same current entries, whatever their order.
+  };
+  struct Snapshot {
+    size_t size = 0;                  // Of the log.
+    std::vector<Revocation> entries;  // The current ones, in the order of the log.
+  };
+
+  explicit RevocationList(std::shared_ptr<EVP_PKEY> authority_key) : authority_key_(std::move(authority_key)) {}
+
+  // Ignores the entries that are known or superseded. Stops and fails at one that the authority has not signed.
+  Result<> add_entries(std::span<const Revocation> entries);
+
+  // True if the certificate is revoked or suspended.
+  bool is_denied(const Identity& identity) const;
+  // The same, without regard to the entries of names.
+  bool is_denied(const std::string& serial) const;
+  // Records the name and issue time that belong to a node's serial, for may_deny_node.
+  void add_node_identity(const Identity& node);
+  // is_denied for the node with `serial`. If its identity is not recorded, the entry of any node's name may cover it.
+  bool may_deny_node(const std::string& serial) const;
+  std::optional<Revocation> find_entry(const std::string& subject) const;
+  // Takes no lock.
+  size_t get_size() const { return size_.load(std::memory_order_acquire); }
+  Digest get_digest() const;
+  Snapshot get_snapshot() const;
+  // Returns the last current entries of `range` that fit `max_bytes`, and shortens `range` by those it has examined.
+  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, bool selects_nodes_only) const;
+
+  // `listener` is called on each thread that has added an entry. It has to store a snapshot and to call
+  // record_storage_result. Set it before other threads use the list. Without one, every entry counts as stored.
+  void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+  void record_storage_result(size_t snapshot_size, bool is_stored);
+  StorageState get_storage_state(const std::string& subject) const;
+
+  // A revoked node does not report itself, so a peer counts as checked only once another node has sent its whole list.
+  void add_source(const std::string& node_name);
+  size_t count_sources() const;
+  bool has_source_other_than(const std::string& node_name) const;
+
+ private:
+  void append_entry(const Revocation& entry);
+
+  const std::shared_ptr<EVP_PKEY> authority_key_;
+  mutable std::mutex mutex_;
+  RevocationSet current_entries_;
+  std::vector<const Revocation*> log_;     // Into `current_entries_`. Null once the entry is superseded.
+  std::map<std::string, size_t> indexes_;  // Into `log_`, by subject.
+  std::atomic<size_t> size_ = 0;
+  uint64_t digest_ = 0;
+  size_t stored_size_ = 0;
+  size_t failed_size_ = 0;
+  std::set<std::string> source_names_;
+  std::map<std::string, Identity> node_identities_;  // By serial.
+  bool has_node_name_entry_ = false;
+  std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
+};
+
+}  // namespace feedrelay

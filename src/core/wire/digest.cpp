@@ -1,0 +1,75 @@
+#include "core/wire/digest.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "core/base/error.h"
+
+#ifdef FEEDRELAY_HAS_IPSEC_MB
+#include "core/wire/multi_buffer.h"
+#endif
+
+namespace feedrelay {
+namespace {
+
+using Sha256Hash = std::array<uint8_t, 32>;
+
+Block compute_digest(Bytes message) {
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  Sha256Hash hash;
+  FEEDRELAY_CHECK(EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1 &&
+                  EVP_DigestUpdate(context.get(), message.data(), message.size()) == 1 &&
+                  EVP_DigestFinal_ex(context.get(), hash.data(), nullptr) == 1);
+  return load_integer<Block>(hash.data());
+}
+
+#ifdef FEEDRELAY_HAS_IPSEC_MB
+
+// One message is hashed in each lane of the vector registers. A pass costs the same however many lanes it uses.
+constexpr size_t kLaneCount = 16;
+constexpr size_t kMinMessageCount = 7;
+
+void check_job(const IMB_JOB* job) { FEEDRELAY_CHECK(job == nullptr || job->status == IMB_STATUS_COMPLETED); }
+
+// Takes at most kLaneCount messages.
+void compute_lane_digests(std::span<const Bytes> messages, Block* digests) {
+  IMB_MGR* const manager = &get_multi_buffer_manager();
+  std::array<Sha256Hash, kLaneCount> hashes;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    IMB_JOB& job = *IMB_GET_NEXT_JOB(manager);
+    job.cipher_mode = IMB_CIPHER_NULL;
+    job.cipher_direction = IMB_DIR_ENCRYPT;
+    job.chain_order = IMB_ORDER_HASH_CIPHER;
+    job.hash_alg = IMB_AUTH_SHA_256;
+    job.src = messages[index].data();
+    job.hash_start_src_offset_in_bytes = 0;
+    job.msg_len_to_hash_in_bytes = messages[index].size();
+    job.auth_tag_output = hashes[index].data();
+    job.auth_tag_output_len_in_bytes = hashes[index].size();
+    check_job(IMB_SUBMIT_JOB(manager));
+  }
+  while (const IMB_JOB* job = IMB_FLUSH_JOB(manager)) check_job(job);
+  for (size_t index = 0; index < messages.size(); ++index) digests[index] = load_integer<Block>(hashes[index].data());
+}
+
+#endif
+
+}  // namespace
+
+void compute_digests(std::span<const Bytes> messages, Block* digests) {
+#ifdef FEEDRELAY_HAS_IPSEC_MB
+  // The narrower implementations are no faster than OpenSSL with the SHA extensions.
+  while (messages.size() >= kMinMessageCount && get_multi_buffer_manager().used_arch == IMB_ARCH_AVX512) {
+    const size_t count = std::min(messages.size(), kLaneCount);
+    compute_lane_digests(messages.first(count), digests);
+    messages = messages.subspan(count);
+    digests += count;
+  }
+#endif
+  std::transform(messages.begin(), messages.end(), digests, compute_digest);
+}
+
+}  // namespace feedrelay

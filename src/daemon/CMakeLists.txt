@@ -1,1 +1,0 @@
-add_module(daemon feedrelay_archive feedrelay_admin feedrelay_monitoring feedrelay_node)

@@ -1,0 +1,38 @@
+// Runs a SourceSelector on an event loop, between an input that any sender can reach and its listener.
+#pragma once
+
+#include <functional>
+
+#include "media/common/input.h"
+#include "media/common/source_selector.h"
+
+namespace feedrelay {
+
+class SingleSourceInput final : public Input, public InputListener {
+ public:
+  using InputOpener = std::function<Result<std::unique_ptr<Input>>(InputListener& listener)>;
+  // May refine the packet's source. Returns false if the packet is to be ignored.
+  using SourceIdentifier = std::function<bool(Instant now, InputPacket& packet)>;
+
+  static Result<std::unique_ptr<Input>> open(EventLoop& loop, InputListener& listener, const InputOpener& open_input,
+                                             SourceIdentifier identify_source = {});
+  SingleSourceInput(EventLoop& loop, InputListener& listener, SourceIdentifier identify_source);
+
+  Duration get_receive_delay() const override { return input_->get_receive_delay(); }
+  void note_source_end(const RtpHeader& last_header) override;
+
+  void on_packets(Instant now, InputPackets packets) override;
+  void on_discard(Instant now, uint64_t count, const std::string& reason) override;
+  void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
+
+ private:
+  Instant deliver_packets(Instant now, InputPackets packets);
+
+  InputListener& listener_;
+  SourceIdentifier identify_source_;
+  SourceSelector selector_;
+  Timer takeover_timer_;
+  std::unique_ptr<Input> input_;
+};
+
+}  // namespace feedrelay

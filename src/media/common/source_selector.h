@@ -1,0 +1,47 @@
+// Keeps the packets of a second sender out of a feed.
+//
+// One source is selected, and stays so until it has been silent for kTakeoverTimeout. The packets of other sources wait
+// meanwhile. They are discarded if the selected source sends again, and otherwise passed on with their arrival times,
+// so an encoder that restarts with another port or ID loses nothing.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "media/common/input_packet.h"
+
+namespace feedrelay {
+
+// Longer than any pause between the frames of a running encoder.
+inline constexpr Duration kTakeoverTimeout = 500ms;
+
+class SourceSelector {
+ public:
+  // Both append the selected packets to `output`. Arrival times never decrease.
+  void add_packet(InputPacket packet, InputPackets& output);
+  void expire_source(Instant now, InputPackets& output);
+  // The other leg of a merge has had nothing of its source after `last_header`. If the selected source has stopped
+  // there too, this returns true, and a successor that has not overlapped it does not wait.
+  bool note_source_end(const RtpHeader& last_header);
+
+  Instant get_deadline() const;
+  const std::optional<SourceId>& get_source() const { return source_; }
+  // Returns how many packets were discarded since the last call.
+  uint64_t take_discard_count();
+  const SourceId& get_last_discarded_source() const { return last_discarded_source_; }
+
+ private:
+  void select_first_waiting_source(InputPackets& output);
+  void pass_packet(InputPacket packet, InputPackets& output);
+  void discard_first_packet();
+
+  std::optional<SourceId> source_;
+  Instant last_arrival_time_ = kLongAgo;  // Of source_.
+  std::optional<RtpHeader> last_header_;  // Of source_.
+  bool has_source_ended_ = false;
+  std::deque<InputPacket> waiting_packets_;
+  uint64_t discard_count_ = 0;
+  SourceId last_discarded_source_;
+};
+
+}  // namespace feedrelay

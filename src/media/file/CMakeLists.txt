@@ -1,0 +1,1 @@
+add_module(media_file feedrelay_media_mpegts)

@@ -1,0 +1,1 @@
+add_module(media_mpegts feedrelay_media_common)

@@ -1,0 +1,55 @@
+// Stands between a calling RIST input and its sender, so that each run of the sender gets a librist receiver of its
+// own.
+#pragma once
+
+#include <optional>
+#include <thread>
+
+#include "media/rist/rist_receiver.h"
+#include "media/rist/rist_restart_detector.h"
+#include "media/rist/rist_run_tracker.h"
+#include "media/rist/rist_tunnel_reader.h"
+#include "platform/event_loop.h"
+#include "platform/udp_socket.h"
+
+namespace feedrelay {
+
+class RistCallerProxy {
+ public:
+  // Starts a receiver that calls `loopback_address`. It exists at least until the next one has started.
+  using ReceiverStarter = std::function<Result<RistReceiver*>(const SocketAddress& loopback_address, uint32_t run_tag)>;
+
+  // Calls `start_receiver` now, and on a thread of its own after each restart of the sender at `address`.
+  static Result<std::unique_ptr<RistCallerProxy>> open(const SocketAddress& address, const RistOptions& options,
+                                                       ReceiverStarter start_receiver);
+  RistCallerProxy(const RistCallerProxy&) = delete;
+  ~RistCallerProxy() { loop_.stop(); }
+
+ private:
+  RistCallerProxy(UdpSocket socket, const SocketAddress& address, const RistOptions& options,
+                  ReceiverStarter start_receiver);
+
+  Result<> start_run();
+  std::optional<uint32_t> admit_datagram(Instant now, const Datagram& datagram);
+  void send_to_receiver(const Datagram& datagram);
+  void forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);
+
+  const UdpSocket socket_;
+  const Route sender_route_;
+  const ReceiverStarter start_receiver_;
+  RistRestartDetector restart_detector_;
+  RistTunnelReader reader_;
+  RistRunTracker run_tracker_;
+  RistRunId run_;
+  RistReceiver* receiver_ = nullptr;
+  UdpSocket loopback_socket_;
+  std::optional<Route> receiver_route_;  // Known from its first datagram.
+  std::vector<Buffer> early_datagrams_;  // Wait for receiver_route_.
+  EventLoop loop_;
+  Watcher watcher_;
+  std::optional<Watcher> loopback_watcher_;
+  std::jthread thread_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(media_rtp feedrelay_media_udp)

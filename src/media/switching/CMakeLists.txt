@@ -1,0 +1,1 @@
+add_module(media_switching feedrelay_media_mpegts feedrelay_media_rtp feedrelay_link)

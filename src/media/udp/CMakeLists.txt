@@ -1,0 +1,1 @@
+add_module(media_udp feedrelay_media_common)

@@ -1,1 +1,0 @@
-add_module(node feedrelay_admission)

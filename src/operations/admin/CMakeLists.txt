@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+add_module(admin feedrelay_storage feedrelay_platform tomlplusplus::tomlplusplus)

@@ -1,0 +1,222 @@
+#include "operations/monitoring/delivery_report.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "operations/records/attribution.h"
+#include "operations/records/record_coverage.h"
+
+namespace feedrelay {
+namespace {
+
+using nlohmann::json;
+
+// So that a single missed packet lowers the availability.
+constexpr Duration kMinGapDuration = 1ms;
+
+double format_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
+
+struct Gap {
+  Interval interval;    // Within the period.
+  Duration duration{};  // Without the parts of `interval` that have another cause.
+  uint64_t packet_count = 0;
+
+  void add_interval(const Interval& later) {
+    duration += later.end - later.start;
+    interval.end = later.end;
+    interval.is_ongoing = later.is_ongoing;
+    const auto get_detail_level = [](const Finding& finding) {
+      return std::pair{!finding.get_reason().empty(), finding.event != nullptr};
+    };
+    if (get_detail_level(later.finding) > get_detail_level(interval.finding)) interval.finding = later.finding;
+  }
+};
+
+struct Totals {
+  std::map<Outcome, Duration> durations;
+  uint64_t subscription_count = 0;
+  uint64_t released_packets = 0;
+  uint64_t released_bytes = 0;
+  uint64_t gap_count = 0;
+  uint64_t gap_packets = 0;
+  std::set<std::string> edges;
+  bool is_provisional =
+      false;  // The period has a part of a span that still grows, or of a silence that may yet be explained.
+
+  void add_totals(const Totals& other) {
+    for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
+    subscription_count += other.subscription_count;
+    released_packets += other.released_packets;
+    released_bytes += other.released_bytes;
+    gap_count += other.gap_count;
+    gap_packets += other.gap_packets;
+    is_provisional |= other.is_provisional;
+    edges.insert(other.edges.begin(), other.edges.end());
+  }
+
+  json create_view() {
+    Duration gap_duration{};
+    json causes = json::object();
+    for (const Outcome cause : kGapCauses) {
+      gap_duration += durations[cause];
+      causes[std::string(get_outcome_name(cause))] = format_seconds(durations[cause]);
+    }
+    const double on_air_seconds = to_seconds(durations[Outcome::kOnAir]);
+    const double owed_seconds = on_air_seconds + to_seconds(gap_duration);
+    // Rounded down, so that it is 1 only without any gap.
+    const json availability = owed_seconds > 0 ? json(std::floor(on_air_seconds / owed_seconds * 1e6) / 1e6) : json();
+    return {{"subscriptions", subscription_count},
+            {"on_air_seconds", format_seconds(durations[Outcome::kOnAir])},
+            {"off_air_seconds", format_seconds(durations[Outcome::kOffAir])},
+            {"released_packets", released_packets},
+            {"released_bytes", released_bytes},
+            {"gaps", gap_count},
+            {"gap_packets", gap_packets},
+            {"gap_seconds", format_seconds(gap_duration)},
+            {"gap_seconds_by_cause", std::move(causes)},
+            {"unknown_seconds", format_seconds(durations[Outcome::kUnknown] + durations[Outcome::kIndeterminate])},
+            {"availability", availability},
+            {"provisional", is_provisional},
+            {"edges", edges}};
+  }
+};
+
+// Adds the part of `timeline` that lies within the period. Counts are prorated by time.
+void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& query, Totals& totals,
+                  std::vector<Gap>& gaps, std::vector<Gap>& unknown_periods) {
+  bool is_in_period = false;
+  std::map<Outcome, size_t> gap_indexes;  // Of the current gap, which has one row for each cause.
+  for (const Interval& whole : timeline) {
+    if (whole.start >= query.to || (whole.end <= query.from && whole.start < query.from)) continue;
+    is_in_period = true;
+    Interval interval = whole;
+    interval.start = std::max(whole.start, query.from);
+    interval.end = std::min(whole.end, query.to);
+    const Duration duration = interval.end - interval.start;
+    const double share = whole.end > whole.start ? to_seconds(duration) / to_seconds(whole.end - whole.start) : 1;
+    const auto prorate = [&](uint64_t count) {
+      return static_cast<uint64_t>(std::ceil(std::min(static_cast<double>(count), 0x1p62) * share));
+    };
+    const Record& record = *whole.record;
+    const Outcome outcome = whole.finding.outcome;
+    totals.durations[outcome] += is_gap(outcome) ? std::max(duration, kMinGapDuration) : duration;
+    totals.released_packets += whole.has_releases ? prorate(record.released_packets) : 0;
+    totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
+    totals.gap_packets += prorate(whole.gap_packets);
+    totals.edges.insert(record.node);
+    totals.is_provisional |=
+        &record == timeline.back().record && (timeline.back().is_ongoing || record.status == RecordStatus::kSilent);
+    if (outcome == Outcome::kIndeterminate) {
+      const Gap* last = unknown_periods.empty() ? nullptr : &unknown_periods.back();
+      if (last == nullptr || last->interval.record != &record || last->interval.end != interval.start)
+        unknown_periods.push_back({interval});
+      unknown_periods.back().add_interval(interval);
+    }
+    if (!is_gap(outcome)) {
+      gap_indexes.clear();
+      continue;
+    }
+    totals.gap_count += gap_indexes.empty() ? 1 : 0;
+    const auto [position, is_new] = gap_indexes.try_emplace(outcome, gaps.size());
+    if (is_new) gaps.push_back({interval});
+    Gap& gap = gaps[position->second];
+    gap.add_interval(interval);
+    gap.packet_count += prorate(whole.gap_packets);
+  }
+  totals.subscription_count += is_in_period ? 1 : 0;
+}
+
+json create_gap(const Gap& gap) {
+  const Interval& interval = gap.interval;
+  return {{"client", interval.record->series.client},
+          {"feed", interval.record->subject},
+          {"region", interval.record->region},
+          {"edge", interval.record->node},
+          {"start", format_utc_time(interval.start)},
+          {"end", format_utc_time(interval.end)},
+          {"ongoing", interval.is_ongoing},
+          {"seconds", format_seconds(std::max(gap.duration, kMinGapDuration))},
+          {"packets", gap.packet_count},
+          {"cause", get_outcome_name(interval.finding.outcome)},
+          {"reason", interval.finding.get_reason().empty() ? json() : json(interval.finding.get_reason())},
+          {"detail", interval.finding.describe()}};
+}
+
+json create_event(const Event& event) {
+  return {{"event", get_event_name(event.kind)},
+          {"subject", event.subject},
+          {"start", format_utc_time(event.start)},
+          {"end", event.end == kOngoing ? json() : json(format_utc_time(event.end))},
+          {"detail", describe_event(event)}};
+}
+
+template <class Item>
+json create_newest(const std::vector<Item>& items, size_t offset, size_t max_count, json (*create)(const Item&)) {
+  json views = json::array();
+  const std::span<const Item> older_items = std::span(items).first(items.size() - std::min(items.size(), offset));
+  for (const Item& item : older_items.last(std::min(older_items.size(), max_count))) views.push_back(create(item));
+  return views;
+}
+
+}  // namespace
+
+std::string format_utc_time(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+json create_delivery_report(const NetworkConfig& config, std::span<const Record> records, const RecordQuery& query,
+                            WallTime now, const RowSelection& selection) {
+  const Attribution attribution(config, records, now);
+  std::map<std::string, std::map<std::string, Totals>> totals_by_client;
+  std::vector<Gap> gaps;
+  std::vector<Gap> unknown_periods;
+  for (auto first = records.begin(), last = first; first != records.end(); first = last) {
+    last = std::find_if(first, records.end(), [&](const Record& record) { return record.series != first->series; });
+    if (first->is_event()) continue;
+    Totals totals;
+    add_timeline(attribution.build_timeline({first, last}), query, totals, gaps, unknown_periods);
+    if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
+  }
+  for (std::vector<Gap>* rows : {&gaps, &unknown_periods})
+    std::ranges::stable_sort(*rows, {}, [](const Gap& gap) { return gap.interval.start; });
+
+  json clients = json::array();
+  std::set<std::string> feeds{query.feed};
+  for (auto& [client, totals_by_feed] : totals_by_client) {
+    Totals client_totals;
+    json feed_views = json::array();
+    for (auto& [feed, totals] : totals_by_feed) {
+      client_totals.add_totals(totals);
+      feed_views.emplace_back(totals.create_view())["feed"] = feed;
+      feeds.insert(feed);
+    }
+    clients.emplace_back(client_totals.create_view()).update({{"client", client}, {"feeds", std::move(feed_views)}});
+  }
+  std::vector<Event> events = attribution.get_events().list_events();
+  std::erase_if(events, [&](const Event& event) {
+    const bool is_of_other_feed =
+        (event.kind <= EventKind::kVenueUnreachable || event.kind >= EventKind::kUplinkImpaired) &&
+        !feeds.contains(event.subject) && !(query.client.empty() && query.feed.empty());
+    return is_of_other_feed || event.start >= query.to || event.end + attribution.get_delay(event.end) < query.from;
+  });
+  return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},
+          {"to", format_utc_time(std::min(query.to, now))},
+          {"clients", std::move(clients)},
+          {"gap_count", gaps.size()},
+          {"gaps", create_newest(gaps, selection.gap_offset, selection.max_count, create_gap)},
+          {"unknown_periods", create_newest(unknown_periods, 0, selection.max_count, create_gap)},
+          {"event_count", events.size()},
+          {"events", create_newest(events, selection.event_offset, selection.max_count, create_event)}};
+}
+
+void add_complete_time(json& report, std::span<const Record> records, const RecordQuery& query, WallTime covered_time) {
+  const WallTime time = find_complete_time(records, query, covered_time);
+  report["complete_until"] = time >= query.to    ? report.at("to")
+                             : time > query.from ? json(format_utc_time(time))
+                                                 : json();
+}
+
+}  // namespace feedrelay

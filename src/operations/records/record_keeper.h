@@ -1,0 +1,106 @@
+// One node's part in the delivery records. Every node sends heartbeats to its region's gateways. Gateways write the
+// records, and gateways and archives keep copies of all of them. Like other protocol code, this does no I/O.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "operations/records/backlog_tracker.h"
+#include "operations/records/checkpoint_publisher.h"
+#include "operations/records/event_recorder.h"
+#include "operations/records/join_tracker.h"
+#include "operations/records/loss_recorder.h"
+#include "operations/records/replicator.h"
+#include "operations/records/subscription_recorder.h"
+
+namespace feedrelay {
+
+// The first reachable gateway of a region is its leader, and copies from other regions. The others copy only from
+// the regions that do not answer it. Two leaders at once do no harm, because their records merge.
+class RecordKeeper {
+ public:
+  static constexpr Duration kReviewInterval = kEdgeHeartbeatInterval;
+  // What a node keeps in memory.
+  static constexpr Duration kMaxRecordAge = 24h;
+  static constexpr size_t kMaxRecordCount = 250'000;
+
+  RecordKeeper(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, uint64_t seed, Instant now,
+               SendToNode send);
+
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  void set_revocation_check(RevocationCheck is_revoked) { subscriptions_.set_revocation_check(std::move(is_revoked)); }
+  // `peer` is the name of an authenticated node.
+  void receive_message(const ClockReading& time, const std::string& peer, Bytes message);
+  // Call these two every kReviewInterval.
+  void review_supply(Instant now, const SupplySample& sample);
+  void review(const ClockReading& time, const std::vector<PublisherStatus>& publishers, bool has_stalled_feeds,
+              std::span<const LinkStatus> links = {});
+
+  Ledger& get_ledger() { return ledger_; }
+  // Set it while an archive reads its files into the ledger.
+  void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
+  // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.
+  void request_checkpoint(WallTime time, WallTime now) { checkpoints_.request_checkpoint(time, now); }
+  // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
+  bool is_current(Instant now) const;
+  // When this node last had all records of a peer in its region.
+  Instant get_synchronized_time() const;
+  // Omits the feeds of which this node has no current records.
+  std::set<std::string> find_off_air_feeds(Instant now) const;
+
+ private:
+  void relay_heartbeat(const RelayedHeartbeat& heartbeat);
+  void send_relayed_heartbeats();
+  void send_edge_heartbeats(Instant now, std::span<const LinkStatus> links);
+  void detect_pause(Instant now);
+  Buffer encode_heartbeat(Instant now, uint8_t skipped_count = 0) const;
+  bool is_region_leaderless(const ClockReading& time) const;
+  bool is_hidden_from(const std::string& gateway) const;
+  void send_to_gateways(const Buffer& message);
+  void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
+  void send_feed_names(Instant now);
+  std::vector<uint32_t> list_source_regions(Instant now) const;
+  void receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs);
+  void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
+  void request_changes(const ClockReading& time);
+  bool has_caught_up(Instant now) const;
+  const NodeConfig& find_leader(Instant now) const;
+  bool has_event(EventKind kind, const std::string& subject) const;
+
+  NodeConfig self_;
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string_view, const NodeConfig*> nodes_;
+  std::map<std::string, std::vector<const NodeConfig*>> gateways_;  // By region.
+  std::vector<const NodeConfig*> ledger_peers_;                     // In this region.
+  SendToNode send_;
+  Ledger ledger_;
+  Replicator replicator_;
+  SubscriptionRecorder subscriptions_;
+  EventRecorder events_;
+  ShortageTracker shortages_;
+  BacklogTracker backlogs_;
+  JoinTracker join_tracker_;
+  CheckpointPublisher checkpoints_;
+  LossRecorder losses_;
+
+  std::vector<std::string> gateway_names_;  // Of this region.
+  Instant gateway_list_time_;               // Of their last change.
+  bool is_large_region_ = false;
+  std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
+  std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.
+  size_t heartbeat_count_ = 0;
+  Heartbeat heartbeat_;
+  Instant heartbeat_time_ = kLongAgo;
+  Instant review_time_;
+  Instant run_start_time_;
+  Instant pause_end_time_ = kLongAgo;
+  Instant resume_time_;               // Of the start, or the end of the last pause or isolation.
+  Instant catch_up_time_ = kLongAgo;  // This gateway writes no event unless it is after resume_time_.
+  Instant request_time_ = kLongAgo;
+  std::map<std::string, size_t> source_indexes_;  // By region: the gateway that the leader copies from.
+  std::set<uint32_t> off_air_hashes_;             // As a gateway last told them.
+  Instant off_air_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,364 @@
+#include "operations/records/subscription_recorder.h"
+
+#include <algorithm>
+
+namespace feedrelay {
+namespace {
+
+// A report waits at the subscriber for its next review, and at the edge for its batch.
+constexpr Duration kOverdueTime = kDeliveryReportInterval + 500ms;
+// A span is acknowledged once other nodes have had time to copy it.
+constexpr Duration kReplicationTime = 1500ms;
+// Checkpoints of a region are this far apart, which bounds their share of the backbone.
+constexpr Duration kCheckpointSpacing = 50ms;
+// A larger difference is a step of this node's clock, or drift of the subscriber's.
+constexpr Duration kMaxClockDifference = 2s;
+constexpr Duration kMaxAge = 10 * 365 * 24h;
+// A subscriber whose host still reports another subscription of the feed is dead or frozen, and not cut off. After this
+// silence it counts as ended.
+constexpr Duration kDuplicateTimeout = 8s;
+
+Record change_status(Record record, RecordStatus status) {
+  record.status = status;
+  if (status == RecordStatus::kAbandoned) record.silence = 0s;
+  return record;
+}
+
+Duration get_gap_lead(const DeliverySpan& span) { return std::clamp<Duration>(span.gap_lead, 0s, kMaxSilence); }
+
+bool is_valid_reason(const std::string& reason) {
+  const auto is_allowed = [](char character) { return character == '_' || ('a' <= character && character <= 'z'); };
+  return reason.size() <= kMaxReasonBytes && std::ranges::all_of(reason, is_allowed);
+}
+
+bool needs_confirmation(DeliveryState state) {
+  return state == DeliveryState::kNetwork || state == DeliveryState::kBetweenEpochs ||
+         state == DeliveryState::kLastMile;
+}
+
+bool is_valid_report(const DeliveryReport& report) {
+  return !report.spans.empty() && report.age <= kMaxAge &&
+         std::ranges::all_of(report.spans, [&](const DeliverySpan& span) {
+           return 0s <= span.start && span.start <= span.end && span.end <= report.age &&
+                  span.state <= DeliveryState::kKeyframeWait && is_valid_reason(span.reason) &&
+                  (span.edge.empty() || validate_name(span.edge));
+         });
+}
+
+}  // namespace
+
+void SubscriptionRecorder::receive_batch(const ClockReading& time, const NetworkConfig& config, const std::string& edge,
+                                         const ReportBatch& batch, bool publishes_all) {
+  for (const ForwardedReport& forwarded : batch.reports) {
+    if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge, forwarded.peer);
+    const auto report = decode_message<DeliveryReport>(forwarded.message);
+    if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
+    if (is_valid_report(*report) && has_feed(time, config, report->feed))
+      record_report(time, config.delay, edge, forwarded, *report, publishes_all);
+  }
+}
+
+bool SubscriptionRecorder::has_feed(const ClockReading& time, const NetworkConfig& config,
+                                    const std::string& feed) const {
+  return config.find_feed(feed) != nullptr || (is_feed_recorded_ && is_feed_recorded_(feed, time.wall_time));
+}
+
+bool SubscriptionRecorder::is_checkpoint_due(Instant now, const Subscription& subscription) const {
+  return now - subscription.checkpoint_time >=
+         std::min(kCheckpointSpacing * std::ssize(subscriptions_), kMaxCheckpointInterval);
+}
+
+// Nearly every report only lengthens the current span. Returns false for any other, and when a checkpoint is due.
+bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report) {
+  const auto position = subscriptions_.find(SeriesKey{forwarded.client, report.subscription_id});
+  if (position == subscriptions_.end() || report.spans.size() != 1 || report.is_final) return false;
+  Subscription& subscription = position->second;
+  Record* record = subscription.record.get();
+  const DeliverySpan& span = report.spans.front();
+  const Duration duration = span.end - span.start;
+  if (record == nullptr || record->status != RecordStatus::kOpen || record->index != span.index ||
+      duration < record->duration || duration > kMaxRecordDuration || subscription.peer != forwarded.peer ||
+      record->state != span.state || (needs_confirmation(span.state) && !record->is_confirmed) ||
+      record->certificate != forwarded.certificate || is_checkpoint_due(now, subscription)) {
+    return false;
+  }
+  record->duration = duration;
+  record->silence = get_gap_lead(span);
+  record->released_packets = span.released_packets;
+  record->released_bytes = span.released_bytes;
+  record->gap_packets = span.gap_packets;
+  record->end_anchor = span.end_anchor;
+  subscription.heard_time = now;
+  subscription.record_end = record->get_end();
+  return true;
+}
+
+// `edge` has forwarded `span`, of which `record` is the new version.
+bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay, const std::string& edge,
+                                        const DeliverySpan& span, const Record& record) const {
+  if (!needs_confirmation(span.state)) return false;
+  if (const Record* held = ledger_.find_record(record.get_key()); held != nullptr && held->is_confirmed) return true;
+  // A site that suspends a feed of its own names itself.
+  if (span.state == DeliveryState::kLastMile) return span.has_two_failed_edges || !span.reason.empty();
+  const Instant start = time.now - (time.wall_time - record.start) - delay;
+  const Instant end = time.now - (time.wall_time - record.get_end());
+  // A suspended subscription asks any edge for capacity.
+  if (!span.reason.empty()) return shortages_.has_regional_shortage(record.subject, start, end);
+  return shortages_.has_shortage(record.node, record.subject, start, end) ||
+         shortages_.has_shortage(edge, record.subject, start, end);
+}
+
+// The spans of a killed process shorten its silence at the start, and do not move its end.
+SubscriptionRecorder::Silence SubscriptionRecorder::find_silence(WallTime now, const SeriesKey& series,
+                                                                 const DeliveryReport& report) const {
+  Silence silence{now};
+  for (const DeliverySpan& span : report.spans) {
+    const Record* held = ledger_.find_record({series, span.index});
+    if (held == nullptr) continue;
+    if (held->status == RecordStatus::kAbandoned) silence.end = held->get_end() + held->silence;
+    if (held->uncovered_silence) silence.uncovered_end = held->get_end() + *held->uncovered_silence;
+  }
+  return silence;
+}
+
+void SubscriptionRecorder::record_report(const ClockReading& time, Duration delay, const std::string& edge,
+                                         const ForwardedReport& forwarded, const DeliveryReport& report,
+                                         bool publishes_all) {
+  const SeriesKey series{forwarded.client, report.subscription_id};
+  const auto new_count = std::ranges::count_if(report.spans, [&](const DeliverySpan& span) {
+    return ledger_.find_record({series, span.index}) == nullptr;
+  });
+  if (new_count > 0 && !quota_.admit_records(time.now, edge, forwarded, static_cast<double>(new_count))) {
+    // Its records are late, and it is not silent.
+    if (const auto known = subscriptions_.find(series); known != subscriptions_.end())
+      known->second.heard_time = time.now;
+    return;
+  }
+  Subscription& subscription = subscriptions_[series];
+  if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
+  // Subscribers' clocks may be wrong, so they report only durations.
+  WallTime acceptance_time = time.wall_time - forwarded.wait - report.age;
+  // A later process may send a final report, and has only its wall clock for the time between the two.
+  for (const DeliverySpan& span : report.spans) {
+    const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
+    if (held == nullptr) continue;
+    acceptance_time = held->start - span.start;
+    break;
+  }
+  if (!subscription.acceptance_time || abs(acceptance_time - *subscription.acceptance_time) > kMaxClockDifference)
+    subscription.acceptance_time = acceptance_time;
+  subscription.edge = edge;
+  subscription.peer = forwarded.peer;
+  subscription.host_id = report.host_id;
+  if (subscription.record == nullptr || subscription.record->status == RecordStatus::kSilent)
+    subscription.contact_start = std::max(*subscription.acceptance_time, time.wall_time - kDeliveryReportInterval);
+  subscription.heard_time = time.now;
+
+  const bool is_renewed =
+      subscription.record != nullptr && subscription.record->certificate != forwarded.certificate && !report.is_final;
+  const RecordStatus last_status = report.is_final ? RecordStatus::kFinal : RecordStatus::kOpen;
+  const Silence silence = report.is_interrupted ? find_silence(time.wall_time, series, report) : Silence{};
+  for (const DeliverySpan& span : report.spans) {
+    const RecordStatus status = span.index == report.spans.back().index ? last_status : RecordStatus::kClosed;
+    Record record{.series = series,
+                  .index = span.index,
+                  .status = status,
+                  .state = span.state,
+                  .subject = report.feed,
+                  .region = region_,
+                  .node = span.edge.empty() ? edge : span.edge,
+                  .start = *subscription.acceptance_time + span.start,
+                  .duration = span.end - span.start,
+                  .silence = get_gap_lead(span),
+                  .released_packets = span.released_packets,
+                  .released_bytes = span.released_bytes,
+                  .gap_packets = span.gap_packets,
+                  .certificate = status == RecordStatus::kOpen ? forwarded.certificate : std::nullopt,
+                  .start_anchor = span.start_anchor,
+                  .end_anchor = span.end_anchor,
+                  .reason = span.reason};
+    record.is_confirmed = is_confirmed(time, delay, edge, span, record);
+    if (status == RecordStatus::kFinal && report.is_interrupted) {
+      const auto get_offset = [&](WallTime end) {
+        return std::clamp<Duration>(end - record.get_end(), 0s, kMaxSilence);
+      };
+      record.status = RecordStatus::kAbandoned;
+      record.silence = get_offset(silence.end);
+      if (silence.uncovered_end) record.uncovered_silence = get_offset(*silence.uncovered_end);
+    }
+    const Record* held = ledger_.find_record(record.get_key());
+    if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed) {
+      ledger_.update(record);
+    } else {
+      ledger_.merge(record);
+    }
+  }
+  // Every gateway writes checkpoints, because other regions copy from any of them.
+  if (publishes_all || is_renewed || is_checkpoint_due(time.now, subscription)) {
+    subscription.checkpoint_time = time.now;
+    ledger_.publish({series, report.spans.back().index});
+  }
+  if (is_leader_ || publishes_all) acknowledge_spans(time.now, report, subscription);
+}
+
+void SubscriptionRecorder::acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription) {
+  if (report.spans.size() == 1) return;
+  if (subscription.closed_end <= report.spans.front().index) {
+    subscription.closed_end = report.spans[report.spans.size() - 2].index + 1;
+    subscription.closed_time = now;
+  } else if (now - subscription.closed_time >= kReplicationTime) {
+    send_(subscription.edge,
+          encode_message(DeliveryAcknowledgement{subscription.peer, report.subscription_id, subscription.closed_end}));
+  }
+}
+
+// Changes come from reports, and from other gateways.
+void SubscriptionRecorder::apply_changes(Instant now) {
+  ledger_.visit_changes(applied_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& changed) {
+    if (changed.is_event() || changed.region != region_) return true;
+    std::shared_ptr<Record> record = ledger_.share_current_record(changed.series);
+    if (record == nullptr && !subscriptions_.contains(changed.series)) return true;
+    Subscription& subscription = subscriptions_[changed.series];
+    if (record != nullptr && std::exchange(subscription.record_end, record->get_end()) != record->get_end())
+      subscription.heard_time = now;
+    subscription.record = std::move(record);
+    return true;
+  });
+  applied_change_ = ledger_.get_last_change();
+}
+
+void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
+  is_leader_ = is_leader;
+  apply_changes(time.now);
+  quota_.expire(time.now);
+  shortages_.expire(time.now);
+  absl::erase_if(subscriptions_, [&](const auto& entry) {
+    return entry.second.record == nullptr && time.now - entry.second.heard_time > 2 * kSilenceTimeout;
+  });
+  std::vector<const Record*> silent_records;
+  for (auto& [series, subscription] : subscriptions_) {
+    if (subscription.record == nullptr) continue;
+    // It goes on at another edge, with a renewed certificate.
+    if (subscription.rejection_time && subscription.heard_time > *subscription.rejection_time + kOverdueTime)
+      subscription.rejection_time.reset();
+    if (!rejected_clients_.empty() && rejected_clients_.contains({series.client, subscription.edge, subscription.peer}))
+      subscription.rejection_time = time.now;
+    const bool is_overdue = is_leader && time.now - subscription.heard_time > kOverdueTime;
+    if (is_overdue && !subscription.rejection_time)
+      subscription.rejection_time = find_rights_end(time, config, *subscription.record);
+    // Until the timeout, its final report may be under way.
+    if (subscription.rejection_time && time.now - subscription.heard_time > kSilenceTimeout) {
+      abandon_rejected(time, subscription);
+    } else if (is_overdue) {
+      review_overdue(time, config, subscription);
+      if (subscription.record->status == RecordStatus::kSilent) silent_records.push_back(subscription.record.get());
+    }
+  }
+  rejected_clients_.clear();
+  if (silent_records.empty()) return;
+  review_duplicates(time, silent_records);
+  std::erase_if(silent_records, [](const Record* record) { return record->status != RecordStatus::kSilent; });
+  if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
+}
+
+// An edge reports a rejection only for an open connection. The certificate in `record` outlasts that, and any restart.
+std::optional<Instant> SubscriptionRecorder::find_rights_end(const ClockReading& time, const NetworkConfig& config,
+                                                             const Record& record) const {
+  if (!record.certificate) return std::nullopt;
+  const Identity identity = record.certificate->to_identity(record.series.client);
+  if (identity.expiry <= time.wall_time) return time.now - (time.wall_time - identity.expiry);
+  if (std::ranges::count(config.revoked_serials, identity.serial) > 0 || (is_revoked_ && is_revoked_(identity)))
+    return time.now;
+  return std::nullopt;
+}
+
+// A subscription that was silent before its rejection stays affected until then.
+void SubscriptionRecorder::abandon_rejected(const ClockReading& time, const Subscription& subscription) {
+  const Record& record = *subscription.record;
+  Record abandoned = change_status(record, RecordStatus::kAbandoned);
+  if (record.status == RecordStatus::kSilent ||
+      *subscription.rejection_time - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
+    abandoned.silence =
+        std::clamp<Duration>(time.to_wall_time(*subscription.rejection_time) - record.get_end(), 0s, kMaxSilence);
+  }
+  ledger_.merge(abandoned);
+}
+
+void SubscriptionRecorder::review_overdue(const ClockReading& time, const NetworkConfig& config,
+                                          const Subscription& subscription) {
+  const Record& record = *subscription.record;
+  if (record.status != RecordStatus::kOpen) return;
+  if (time.now - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
+    // The reports of a feed that has left the configuration are ignored.
+    ledger_.merge(change_status(
+        record, has_feed(time, config, record.subject) ? RecordStatus::kSilent : RecordStatus::kAbandoned));
+  } else if (!subscription.edge.empty()) {
+    send_(subscription.edge, encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0}));
+  }
+}
+
+// A subscriber that is killed and restarted returns as a new subscription, which ends the silence of one old one.
+void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const Record*>& silent_records) {
+  const WallTime first_end = (*std::ranges::min_element(silent_records, {}, &Record::get_end))->get_end();
+  std::multimap<std::pair<std::string, std::string>, Subscription*> newcomers;  // By client and feed.
+  for (auto& [series, subscription] : subscriptions_) {
+    if (subscription.acceptance_time > first_end && subscription.record != nullptr && !subscription.is_replacement)
+      newcomers.emplace(std::pair{series.client, subscription.record->subject}, &subscription);
+  }
+  for (const Record* record : silent_records) {
+    const auto [first, last] = newcomers.equal_range({record->series.client, record->subject});
+    const auto replacement = std::find_if(first, last, [&](const auto& entry) {
+      return entry.second->acceptance_time > record->get_end() && entry.second->record.get() != record;
+    });
+    Duration silence = now - record->get_end();
+    if (replacement != last) {
+      silence = *replacement->second->acceptance_time - record->get_end();
+      replacement->second->is_replacement = true;
+      newcomers.erase(replacement);
+    } else if (silence < kMaxSilence) {
+      continue;
+    }
+    Record abandoned = change_status(*record, RecordStatus::kAbandoned);
+    abandoned.silence = std::min(silence, kMaxSilence);
+    ledger_.merge(abandoned);
+  }
+}
+
+// While its holder has another subscription of the feed, a silent one may be one that the holder no longer needs.
+void SubscriptionRecorder::review_duplicates(const ClockReading& time,
+                                             const std::vector<const Record*>& silent_records) {
+  struct Others {
+    WallTime contact_start = WallTime::max();
+    std::set<uint32_t> host_ids;
+  };
+  std::map<std::pair<std::string_view, std::string_view>, Others> others;  // By client and feed.
+  for (const Record* record : silent_records) others.try_emplace({record->series.client, record->subject});
+  for (const auto& [series, subscription] : subscriptions_) {
+    const Record* record = subscription.record.get();
+    if (record == nullptr || record->status != RecordStatus::kOpen || time.now - subscription.heard_time > kOverdueTime)
+      continue;
+    const auto entry = others.find({series.client, record->subject});
+    if (entry == others.end()) continue;
+    entry->second.contact_start = std::min(entry->second.contact_start, subscription.contact_start);
+    entry->second.host_ids.insert(subscription.host_id);
+  }
+  std::vector<Record> changed_records;
+  for (const Record* record : silent_records) {
+    const Others& other = others.at({record->series.client, record->subject});
+    if (other.host_ids.empty()) continue;
+    const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
+    const uint32_t host_id = subscriptions_.at(record->series).host_id;
+    // Not at the first review, in which the other one may turn out to be its replacement.
+    const bool has_ended =
+        record->uncovered_silence && host_id != 0 && other.host_ids.contains(host_id) && silence >= kDuplicateTimeout;
+    if (record->uncovered_silence && !has_ended) continue;
+    Record& changed =
+        changed_records.emplace_back(change_status(*record, has_ended ? RecordStatus::kAbandoned : record->status));
+    if (has_ended) changed.silence = silence;
+    changed.uncovered_silence =
+        record->uncovered_silence.value_or(std::clamp<Duration>(other.contact_start - record->get_end(), 0s, silence));
+  }
+  for (const Record& record : changed_records) ledger_.merge(record);
+}
+
+}  // namespace feedrelay

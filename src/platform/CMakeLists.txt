@@ -1,0 +1,1 @@
+add_module(platform feedrelay_connection)

@@ -1,0 +1,60 @@
+// Measures whether other threads and processes leave this one enough CPU time.
+#pragma once
+
+#include <sched.h>
+
+#include <functional>
+#include <istream>
+#include <optional>
+
+#include "core/base/units.h"
+
+namespace feedrelay {
+
+// Clock ticks since boot. Time that a hypervisor has taken counts as busy.
+struct CpuTicks {
+  uint64_t idle_count = 0;
+  uint64_t total_count = 0;
+};
+
+// Sums the lines of `cores` in the text of /proc/stat.
+CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores);
+CpuTicks read_core_ticks(const cpu_set_t& cores);
+// Of the cores that the calling thread may run on.
+CpuTicks read_cpu_ticks();
+double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);
+
+// Of one thread, since it started.
+struct ThreadTimes {
+  Instant time;
+  Duration run_time{};
+  Duration run_queue_time{};  // It has waited for a core.
+};
+
+// Of the calling thread.
+ThreadTimes read_thread_times(Instant now);
+
+// Tells a thread how busy the cores are that it competes for.
+class HostLoadMeter {
+ public:
+  // How many threads like this one may share the host.
+  void set_peer_count(size_t peer_count) { peer_count_ = peer_count; }
+  // Returns their busy fraction, or 0 unless the thread waits for them, and needs a considerable share of one alone or
+  // a whole one with its peers. Work of a lower priority can fill the cores without harm, and a thread that needs
+  // little still gets it. Only then is `read_ticks` called.
+  double measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks);
+  // True if the thread has recently waited for a core.
+  bool has_contention() const;
+
+ private:
+  ThreadTimes times_{.time = kLongAgo};
+  Instant contention_time_ = kLongAgo;
+  Instant wait_time_ = kLongAgo;  // When it last waited for a considerable part of the time that it ran.
+  double run_fraction_ = 0;       // A mean.
+  size_t peer_count_ = 1;
+  std::optional<CpuTicks> ticks_;
+  Instant ticks_time_ = kLongAgo;
+  double load_ = 0;
+};
+
+}  // namespace feedrelay

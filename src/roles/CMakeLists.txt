@@ -1,0 +1,1 @@
+add_module_group(roles protocol publisher ingest relay subscriber operator)

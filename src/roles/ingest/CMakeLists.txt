@@ -1,0 +1,1 @@
+add_module(roles_ingest feedrelay_roles_protocol)

@@ -1,0 +1,1 @@
+add_module(roles_operator feedrelay_connection)

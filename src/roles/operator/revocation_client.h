@@ -1,0 +1,45 @@
+// The operator's client, which gives entries to each of the given nodes, and asks what each then holds.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/config/network_config.h"
+#include "transport/connection/endpoint.h"
+
+namespace feedrelay {
+
+// The entries of the credentials' list for `subjects` are sent first. A node's newer entries are added to that list.
+class RevocationClient final : public Node {
+ public:
+  enum class Outcome : uint8_t {
+    kUnreachable,
+    kUnconfirmed,  // The node has answered the dial, and then stopped, refused or taken too long.
+    kRevokedNode,  // Its own certificate is revoked, so it was told nothing.
+    kNotStored,    // It cannot write its file of revocations.
+    kOverridden,   // An unsigned revocation in its network.toml overrides a resumption.
+    kConfirmed,    // For each subject, it has this client's entry or a newer one in force and on its disk.
+  };
+
+  RevocationClient(const Environment& environment, const std::vector<NodeContact>& nodes,
+                   const std::vector<std::string>& subjects);
+  ~RevocationClient() override;
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+
+  // True once each node has an outcome.
+  bool is_finished() const;
+  std::vector<std::string> list_nodes(Outcome outcome) const;
+
+ private:
+  class Session;
+
+  std::vector<RevocationQueryFrame> queries_;
+  Endpoint endpoint_;
+  std::list<Session> sessions_;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(roles_protocol feedrelay_admission_protocol)

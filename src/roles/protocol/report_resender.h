@@ -1,0 +1,35 @@
+// Sends the spans of subscriptions that ended while they reached no edge, on the links of a later subscription.
+#pragma once
+
+#include <vector>
+
+#include "roles/protocol/delivery_messages.h"
+
+namespace feedrelay {
+
+struct UnsentReport {
+  DeliveryReport report;  // A final one, with every unacknowledged span.
+  WallTime end_time;      // By the subscriber's clock, when the subscription had the age `report.age`.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(report, end_time);
+  }
+};
+
+class ReportResender {
+ public:
+  void add_report(UnsentReport report);
+  // Returns the messages that are due. Call it only while an edge is reachable.
+  std::vector<Buffer> poll(Instant now, WallTime wall_time);
+  // Returns false unless `message` is an acknowledgement. A late one may name a report that is already complete.
+  bool receive_message(Bytes message);
+  // What no gateway has acknowledged yet.
+  const std::vector<UnsentReport>& get_reports() const { return reports_; }
+
+ private:
+  std::vector<UnsentReport> reports_;
+  Instant send_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,1 @@
+add_module(roles_publisher feedrelay_roles_protocol)

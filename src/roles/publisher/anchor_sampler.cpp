@@ -1,0 +1,61 @@
+#include "roles/publisher/anchor_sampler.h"
+
+#include <utility>
+
+#include "roles/protocol/input_history.h"
+
+namespace feedrelay {
+namespace {
+
+// 30 s at 180 Mbit/s. A faster feed has shorter generations.
+constexpr size_t kMaxGenerationSize = 512 << 10;
+// What an ingest that has restarted gets of the time before.
+constexpr size_t kMaxLogSize = 512;
+// Below what the requests can carry: one DigestList in 50 ms.
+constexpr DataRate kMaxAnchorRate{400};
+constexpr double kMaxAnchorBurst = kMaxLogSize / 2.0;
+// Padding and tables are listed and retracted once each, which must not count as a loop.
+constexpr int kMaxRetractionBalance = 4;
+
+}  // namespace
+
+void AnchorSampler::add_payload(Instant arrival_time, uint64_t hash) {
+  if (arrival_time >= current_.start_time + kMaxInputLag || current_.hashes.size() >= kMaxGenerationSize) {
+    previous_ = std::exchange(current_, {arrival_time});
+    current_.hashes.reserve(previous_.hashes.size());
+  }
+  const auto short_hash = static_cast<uint32_t>(hash);
+  if (!current_.hashes.insert(short_hash).second || previous_.hashes.contains(short_hash)) {
+    retract_anchor(arrival_time, hash);
+  } else if (++unlisted_count_ >= kSampleStride || arrival_time >= sample_time_ + kSampleInterval) {
+    add_anchor(arrival_time, hash);
+  }
+}
+
+void AnchorSampler::add_anchor(Instant arrival_time, uint64_t hash) {
+  rate_limit_.refill(arrival_time, kMaxAnchorRate, kMaxAnchorBurst);
+  if (rate_limit_.get_balance() < 1) return;
+  rate_limit_.consume(1);
+  sample_time_ = arrival_time;
+  unlisted_count_ = 0;
+  current_.anchor_times[hash] = arrival_time;
+  append_entry({hash, arrival_time});
+}
+
+void AnchorSampler::retract_anchor(Instant arrival_time, uint64_t hash) {
+  for (Generation* generation : {&current_, &previous_}) {
+    if (const auto anchor = generation->anchor_times.extract(hash)) {
+      period_ = arrival_time - anchor.mapped();
+      append_entry({hash, arrival_time, true});
+    }
+  }
+}
+
+void AnchorSampler::append_entry(const DigestLog::Entry& entry) {
+  retraction_balance_ =
+      std::clamp(retraction_balance_ + (entry.is_retraction ? 1 : -1), -kMaxRetractionBalance, kMaxRetractionBalance);
+  log_.add_entry(entry);
+  if (log_.get_size() > kMaxLogSize) log_.discard_before(log_.get_end_index() - kMaxLogSize);
+}
+
+}  // namespace feedrelay

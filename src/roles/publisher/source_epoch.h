@@ -1,0 +1,83 @@
+// The publisher's current epoch: its sequence numbers, timestamps, heartbeat and keys.
+#pragma once
+
+#include <functional>
+
+#include "core/base/host_clock.h"
+#include "core/feed/feed.h"
+
+namespace feedrelay {
+
+class SourceEpoch {
+ public:
+  // Timestamps are the monotonic clock plus `clock_offset`.
+  SourceEpoch(EpochId id, Sequence first_sequence, Duration clock_offset, const std::optional<EpochCut>& cut = {},
+              const std::optional<EpochCut>& inherited_cut = {})
+      : info_{.id = id,
+              .first_sequence = first_sequence,
+              .published_end = first_sequence,
+              .clock_offset = clock_offset,
+              .cut = cut,
+              .inherited_cut = inherited_cut} {}
+
+  EpochId get_id() const { return info_.id; }
+  const std::optional<EpochCut>& get_cut() const { return info_.cut; }
+  Sequence get_published_end() const { return info_.published_end; }
+  Duration get_clock_offset() const { return info_.clock_offset; }
+  WallTime get_timestamp(Instant time) const { return WallTime{time.time_since_epoch() + info_.clock_offset}; }
+  // kLongAgo without packets.
+  Instant get_first_arrival_time() const { return first_arrival_time_; }
+  bool has_key(WallTime timestamp) const { return get_key_generation(timestamp) < key_end_; }
+  void set_join_flags(JoinFlags flags) { info_.join_flags = flags; }
+
+  // Takes the next sequence number. `arrival_time` never decreases.
+  PacketHeader make_header(Instant arrival_time, bool is_keyframe, uint8_t rtp_step = 0) {
+    if (first_arrival_time_ == kLongAgo) first_arrival_time_ = arrival_time;
+    last_arrival_time_ = arrival_time;
+    return {info_.id, info_.published_end++, get_timestamp(arrival_time), is_keyframe, rtp_step};
+  }
+
+  // Advances the heartbeat in `feed`, and generates keys one period ahead so that they reach subscribers before they
+  // are needed. With `is_finished`, the heartbeat stops once it has passed the last packet.
+  // `get_input_delay` is that of PublisherOptions.
+  void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished,
+                   const std::function<Duration()>& get_input_delay = {}) {
+    const WallTime wall_time = get_timestamp(now);
+    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now, get_input_delay));
+    if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = heartbeat;
+    key_end_ = std::max(key_end_, get_key_generation(wall_time - feed.get_parameters().delay));
+    for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
+      info_.keys.push_back({key_end_, MediaKey::generate()});
+    info_.clock_error = host_clock.max_error + std::chrono::abs(host_clock.offset - info_.clock_offset);
+    feed.merge_epoch(now, info_, false);
+    info_.keys.clear();
+  }
+
+ private:
+  // An idle publisher updates its feed several times in this interval.
+  static constexpr Duration kMinStallDuration = 500ms;
+  // Enough to read the receive buffer, and for the next frame, whose first datagram tells of an overflow.
+  static constexpr Duration kInputDrainTime = 100ms;
+
+  // A heartbeat claims that no further input has arrived before it. After a stall of the process, some may be unread.
+  // An input whose buffer has run empty in the stall may hold those packets for its whole delay.
+  Instant update_heartbeat_time(Instant now, const std::function<Duration()>& get_input_delay) {
+    if (now - kMinStallDuration > update_time_) {
+      const Duration input_delay = get_input_delay ? get_input_delay() : Duration{};
+      drain_time_ = now + kInputDrainTime + (now - input_delay > update_time_ ? input_delay : Duration{});
+    }
+    update_time_ = now;
+    heartbeat_time_ = now < drain_time_ ? std::max(heartbeat_time_, last_arrival_time_) : now;
+    return heartbeat_time_;
+  }
+
+  EpochInfo info_;
+  uint64_t key_end_ = 0;
+  Instant first_arrival_time_ = kLongAgo;
+  Instant last_arrival_time_ = kLongAgo;
+  Instant update_time_ = kNever;
+  Instant drain_time_ = kLongAgo;  // By then, the input of the last stall has been read.
+  Instant heartbeat_time_ = kLongAgo;
+};
+
+}  // namespace feedrelay

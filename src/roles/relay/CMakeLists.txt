@@ -1,0 +1,1 @@
+add_module(roles_relay feedrelay_admission_directory feedrelay_admission_edge feedrelay_roles_ingest)

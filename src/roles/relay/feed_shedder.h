@@ -1,0 +1,39 @@
+// Decides which feeds a gateway or an ingest serves when it lacks the capacity for all.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "control/admission/edge/load_shedder.h"
+#include "core/feed/feed.h"
+
+namespace feedrelay {
+
+// Each feed counts as one subscription of a LoadShedder, with the rank of the best one behind it. A feed that is shed
+// says so in its offer, so that its peers move to a sibling with room, and its subscribers know the reason of a gap. It
+// is suspended only once the node has no more slack to spend.
+class FeedShedder {
+ public:
+  struct State {
+    Shortage shortage = Shortage::kNone;
+    bool is_suspended = false;
+  };
+
+  // False while update would have no effect.
+  bool needs_update(const WorkerLoad& load) const { return load.is_overloaded() || !entries_.empty(); }
+  // `feeds` are those with a demand for media. Call it a few times a second.
+  void update(Instant now, WorkerLoad load, std::span<const Feed* const> feeds);
+  State get_state(const std::string& feed) const;
+
+ private:
+  struct Entry {
+    LoadShedder::Key key;
+    State state;
+  };
+
+  LoadShedder shedder_{false};
+  std::map<std::string, Entry> entries_;  // Empty while no feed is shed.
+};
+
+}  // namespace feedrelay

@@ -1,0 +1,116 @@
+// The feeds of a relay, on worker 0: who requests each of them, and where it is pulled from.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "control/routing/range_scheduler.h"
+#include "roles/relay/feed_shedder.h"
+#include "roles/relay/relay.h"
+
+namespace feedrelay {
+
+// What another worker needs to bring its replica of a feed up to date.
+struct FeedUpdate {
+  std::string feed;
+  FeedParameters parameters;
+  Offer offer;
+  std::vector<EpochInfo> epochs;
+  std::vector<PacketRef> packets;
+  bool is_snapshot = false;
+  EpochHistory history;
+};
+
+class FeedTable {
+ public:
+  using UpdateSender = std::function<void(size_t worker_index, std::shared_ptr<const FeedUpdate> update)>;
+  using CandidateFinder = std::function<std::span<const RangeScheduler::Candidate>(const std::string& feed)>;
+
+  FeedTable(Role role, size_t worker_count, UpdateSender send_update)
+      : is_ingest_(role == Role::kIngest),
+        is_edge_(role == Role::kEdge),
+        policy_{.hides_shared_faults = role == Role::kEdge},
+        worker_count_(worker_count),
+        send_update_(std::move(send_update)) {}
+
+  // For a gateway, before any feed is opened.
+  void set_own_key(NodeKey key) { policy_.own_key = key; }
+
+  void set_config(std::shared_ptr<const NetworkConfig> config);
+  // Null if the configuration has no such feed. Feeds stay valid for as long as the table.
+  Feed* open_feed(const std::string& name, size_t worker_index);
+  void set_demand(const std::string& name, size_t worker_index, const Demand& demand);
+  Feed* find_feed(const std::string& name);
+  void close_feed(Instant now, const std::string& name, size_t worker_index);
+  void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
+
+  // Whether worker 0 is short of CPU time.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  bool is_saturated() const { return is_saturated_; }
+  // Whether it has been so, or nearly so, within the last seconds.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // As Feed::max_margin. A gateway's input is most of its work, and falls behind by itself.
+  void set_max_margin(std::optional<Duration> margin);
+  // See ChurnLimiter.
+  void set_damped(bool is_damped) { is_damped_ = is_damped; }
+  void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
+  // For a gateway or an ingest, before each review.
+  void shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load);
+  size_t count_live_feeds() const;
+  void forget_link(const FeedSource* link);
+  // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
+  Instant review(Instant now, const CandidateFinder& find_candidates);
+  // True if a change of demand needs a review before it is due.
+  bool needs_review() const { return needs_review_; }
+  // The least time between two reviews, which bounds their work per second.
+  Duration get_review_pause() const;
+  // Passes new packets on to the other workers and the tap.
+  void forward_arrivals(Instant now);
+  void append_status(Instant now, std::vector<FeedStatus>& feeds) const;
+
+ private:
+  struct Entry {
+    Entry(const std::string& name, const FeedParameters& parameters, const RangeScheduler::Policy& policy,
+          size_t user_count)
+        : feed(name, parameters), scheduler(feed, policy), demands(user_count) {
+      feed.set_offer({Offer::kUntested});
+    }
+
+    bool is_requested() const;
+
+    Feed feed;
+    RangeScheduler scheduler;
+    // For each worker, and last for the tap: its demand, or nullopt if it does not request the feed.
+    std::vector<std::optional<Demand>> demands;
+    uint64_t forwarded_offer_version = 0;
+    Instant forwarded_heartbeat_slot;
+  };
+
+  RangeScheduler::Share get_search_share() const;
+  void update_users(Entry& entry);
+  std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
+  void send_to_tap(Instant now, const Feed& feed);
+
+  bool is_ingest_;
+  bool is_edge_;
+  RangeScheduler::Policy policy_;
+  size_t worker_count_;
+  UpdateSender send_update_;
+  std::shared_ptr<const NetworkConfig> config_;
+  std::map<std::string, Entry> entries_;
+  std::vector<Entry*> logging_entries_;
+  FeedTap* tap_ = nullptr;
+  std::optional<Duration> max_margin_;
+  FeedShedder shedder_;
+  Instant shed_time_ = kLongAgo;
+  int searching_count_ = 0;  // The feeds that had several pulls at the last review.
+  bool needs_review_ = false;
+  bool is_short_of_cpu_ = false;
+  bool is_damped_ = false;
+  bool is_in_large_mesh_ = false;
+  bool is_saturated_ = false;
+};
+
+}  // namespace feedrelay

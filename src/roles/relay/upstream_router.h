@@ -1,0 +1,106 @@
+// The links of a gateway, an edge or an archive to its upstreams, and their order of preference for each feed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "control/routing/churn_limiter.h"
+#include "control/routing/link_state.h"
+#include "control/routing/range_scheduler.h"
+#include "roles/relay/upstream.h"
+#include "transport/connection/retry_budget.h"
+#include "transport/link/link_sender.h"
+
+namespace feedrelay {
+
+// A gateway dials its region's ingests and all other gateways, and routes by link state. An edge or an archive dials
+// its region's gateways, and prefers them in the order of NodeRanking.
+class UpstreamRouter {
+ public:
+  // Finds this node's link to a downstream node, or null.
+  using LinkFinder = std::function<LinkSender*(const std::string& name)>;
+
+  UpstreamRouter(const Environment& environment, Endpoint& endpoint, UpstreamListener& listener,
+                 LinkFinder find_downstream)
+      : environment_(environment),
+        endpoint_(endpoint),
+        listener_(listener),
+        find_downstream_(std::move(find_downstream)) {}
+
+  // Calls `on_remove` before it destroys an upstream that `config` no longer has.
+  void set_config(std::shared_ptr<const NetworkConfig> config, const std::function<void(Upstream&)>& on_remove);
+  Upstream* find_upstream(const std::string& name) const;
+  Upstream* find_upstream(PeerId peer) const;
+  // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
+  bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
+
+  // While this is set, link state is sent and routes are computed at a limited rate.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // See ChurnLimiter. Call review_churn before review.
+  void review_churn(Instant now, size_t live_feed_count, bool is_late);
+  // An edge of a large region is damped too, while most of its gateways say that they are overloaded.
+  bool is_damped() const { return is_damped_; }
+  // As in the LinkProgress of an edge.
+  bool has_gateway_shortage() const { return has_gateway_shortage_; }
+  // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
+  // for their searches to raise that rate on all of them.
+  bool is_in_large_mesh() const;
+  // Updates the links' health and the link state. Returns when to call it again.
+  Instant review(Instant now, bool& has_health_changed);
+  // Valid until the next call.
+  std::span<const RangeScheduler::Candidate> find_candidates(const std::string& feed);
+  // Sends the links' due reports.
+  Instant poll(Instant now);
+  void append_status(Instant now, std::vector<LinkStatus>& links) const;
+
+ private:
+  struct Ranking {
+    uint64_t version = 0;
+    std::vector<RangeScheduler::Candidate> candidates;
+  };
+
+  struct OwnPart {
+    LinkState state;
+    Instant send_time = kLongAgo;
+    int repeat_count = 0;
+    RetryBudget budget;
+  };
+
+  bool is_upstream(const NodeConfig& node) const;
+  // True if `predicate` holds for most of the links that are up.
+  bool has_majority(Instant now, bool (*predicate)(const LinkReceiver&)) const;
+  void publish_link_state(Instant now);
+  void publish_part(Instant now, OwnPart& part, LinkState state);
+  void send_link_state(const LinkState& state, Bytes message);
+  std::vector<RangeScheduler::Candidate> rank_upstreams(const FeedConfig& feed) const;
+
+  Environment environment_;
+  Endpoint& endpoint_;
+  UpstreamListener& listener_;
+  LinkFinder find_downstream_;
+  std::shared_ptr<const NetworkConfig> config_;
+  const NodeConfig* self_ = nullptr;
+  std::vector<const NodeConfig*> gateways_;  // The upstream ones.
+  std::map<std::string, std::unique_ptr<Upstream>> upstreams_;
+
+  NodeRanking node_ranking_;
+  std::optional<LinkStateTable> link_states_;  // On gateways.
+  std::vector<OwnPart> own_parts_;
+
+  uint64_t route_version_ = 0;  // That of `link_states_`, as often as route_budget_ allows.
+  RetryBudget route_budget_;
+  bool is_short_of_cpu_ = false;
+  ChurnLimiter churn_limiter_;
+  Instant congestion_start_ = kNever;
+  size_t failure_count_ = 0;         // Since the last review_churn.
+  bool is_in_large_region_ = false;  // Only for an edge.
+  Instant upstream_overload_time_ = kLongAgo;
+  bool is_damped_ = false;
+  Instant gateway_shortage_time_ = kLongAgo;
+  bool has_gateway_shortage_ = false;
+  std::map<std::string, Ranking> rankings_;
+};
+
+}  // namespace feedrelay

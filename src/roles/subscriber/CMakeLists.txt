@@ -1,0 +1,1 @@
+add_module(roles_subscriber feedrelay_admission_client feedrelay_roles_protocol)

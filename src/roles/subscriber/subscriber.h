@@ -1,0 +1,68 @@
+// One subscription: finds edges, repairs loss, and releases each packet at its slot.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/admission/protocol/verdict.h"
+#include "core/config/network_config.h"
+#include "roles/protocol/status.h"
+#include "roles/subscriber/delivery_reporter.h"
+#include "roles/subscriber/site_budget.h"
+#include "transport/connection/environment.h"
+
+namespace feedrelay {
+
+class SubscriberListener : public OutputListener {
+ public:
+  // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
+  virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
+  // A final refusal follows, whose report does not count what an output still queues.
+  virtual void write_released_packets(Instant /*now*/) {}
+};
+
+struct SubscriberOptions {
+  std::string feed;
+  std::vector<NodeContact> gateways;
+  // Packets whose slots lie within this interval are released together, at most this much early. A host that serves
+  // thousands of subscriptions raises it to save calls.
+  Duration release_granularity = 200us;
+  // Shared by the feeds behind one access link. A shortage there suspends those with the highest `rank` first.
+  std::shared_ptr<SiteBudget> site;
+  size_t rank = 0;
+};
+
+// Callbacks run inside receive and poll. They must not destroy the subscriber.
+class Subscriber final : public Node {
+ public:
+  Subscriber(const Environment& environment, SubscriberOptions options, SubscriberListener& listener);
+  ~Subscriber() override;
+
+  // Sends a report of an earlier subscriber with this certificate.
+  void add_unsent_report(UnsentReport report);
+  // Later requests for an edge go to `gateways`.
+  void replace_gateways(Instant now, std::vector<NodeContact> gateways);
+  // Connects again with `credentials`, which must name the same holder. This is a failover: the subscription keeps its
+  // admission, its releases and its delivery records.
+  void replace_credentials(Instant now, Credentials credentials);
+  // What would be lost if the process died now: its spans, if no edge is reachable or no gateway acknowledges them.
+  std::optional<UnsentReport> create_interim_report() const;
+  // Tells the edges that the subscription has ended.
+  void close();
+  // After close: the earlier reports that are still unacknowledged, and the last interim one.
+  const std::vector<UnsentReport>& get_unsent_reports() const;
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
+  Instant poll(Instant now) override;
+  // Two stages of loading what poll reads into the CPU cache, for a host of many subscribers.
+  void prefetch_state() const;
+  void prefetch_epochs() const;
+  NodeStatus get_status(Instant now) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace feedrelay

@@ -1,1 +1,0 @@
-add_module(runtime feedrelay_wire)

@@ -1,0 +1,1 @@
+add_module(bulk feedrelay_connection)

@@ -1,0 +1,1 @@
+add_module(connection feedrelay_config)

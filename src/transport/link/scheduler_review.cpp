@@ -1,0 +1,155 @@
+// The part of Scheduler that measures the links' demand, slack and loss, a few times a second.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "transport/link/scheduler.h"
+
+namespace feedrelay {
+namespace {
+
+// Per review, of the loss of a link.
+constexpr double kLossDecay = 0.7;
+// A peer that fails over, or a subscriber that is about to join, often requests a feed again at once.
+constexpr Duration kOutputLinger = 200ms;
+
+// A rights-holder's profile may be used at several sites, and one address may be that of several rights-holders' NAT.
+uint64_t hash_site(const Connection& connection) {
+  const Route* route = connection.find_route(0);
+  const SocketAddress address = route != nullptr ? route->remote : SocketAddress{};
+  return hash_text(connection.get_peer().serial,
+                   mix_bits(load_integer<uint64_t>(address.ip.data())) + load_integer<uint64_t>(&address.ip[8]));
+}
+
+double count_wire_bytes(const FeedCounters& counters) {
+  return static_cast<double>(counters.received_payload_bytes + counters.received_packets * kMediaOverheadBytes);
+}
+
+}  // namespace
+
+void Scheduler::review_outputs(Instant now) {
+  review_time_ = align_deadline(now + kReviewInterval, kReviewInterval);
+  demand_ = uplink_sample_.demand = {};
+  stream_count_ = shed_feed_count_ = 0;
+  uplink_sample_.time = now;
+  uplink_sample_.sent_packets = static_cast<double>(sent_packets_);
+  uplink_sample_.spare_bytes = static_cast<double>(spare_bytes_);
+  uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
+  std::vector<std::string> unused_feeds;
+  std::vector<LinkSender*> live_links;
+  LoadMeter::Sample sample;
+  for (Output& entry : outputs_) {
+    Feed& feed = entry.output->get_feed();
+    const bool is_shed = feed.get_offer().is_shed_here;
+    int guaranteed_count = 0;
+    for (const auto& [stream, link] : entry.output->get_readers()) {
+      entry.last_stream_time = now;
+      if (!stream->is_live()) continue;
+      ++stream_count_;
+      demand_ += feed.get_wire_rate();
+      guaranteed_count += link->is_guaranteed_ && !is_shed ? 1 : 0;
+      live_links.push_back(link);
+    }
+    shed_feed_count_ += is_shed ? 1 : 0;
+    uplink_sample_.demand += feed.get_wire_rate() * guaranteed_count;
+    const DataRate rate = entry.output->measure_rate();
+    sample.output_rate += rate * guaranteed_count;
+    if (guaranteed_count > 0) sample.input_rate += rate;
+    received_bytes_ += count_wire_bytes(feed.get_counters()) - count_wire_bytes(entry.counters);
+    entry.counters = feed.get_counters();
+    tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
+    if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
+    review_demand(now, entry);
+    feed.expire(now);
+  }
+  // A link is listed once per feed.
+  std::ranges::sort(live_links, {}, &LinkSender::id_);
+  live_links.erase(std::unique(live_links.begin(), live_links.end()), live_links.end());
+  review_slack(now, live_links, sample);
+  sample_loss(live_links);
+  for (const std::string& name : unused_feeds) close_output(now, name);
+}
+
+// Serving by deadline gives the links that wait for this worker the same slack. The median is not that of a link which
+// has less for a reason of its own.
+void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample) {
+  std::vector<std::pair<Duration, Duration>> slacks;  // Above the floor, and the floor.
+  for (const LinkSender* link : links) {
+    const bool has_media = link->is_queued_ || now - link->last_batch_time_ < get_max_lag();
+    if (is_served(*link) && has_media && link->fresh_slot_ != kNever)
+      slacks.emplace_back(link->get_frontier() - link->slack_floor_ - now, link->slack_floor_);
+  }
+  max_input_margin_.reset();
+  if (!slacks.empty()) {
+    const auto median = slacks.begin() + std::ssize(slacks) / 2;
+    std::ranges::nth_element(slacks, median);
+    sample.slack = median->first;
+    // Input that ran further ahead would take its time from the output, whose slack would then bear all of the
+    // shortage.
+    if (is_late() && !meter_.is_uplink_limited() && meter_.get_lag() > tick_period_)
+      max_input_margin_ = std::max<Duration>(median->first, 0s) + median->second + get_max_lag();
+  }
+  // A burst that has overdrawn the uplink counts while the uplink pays it off.
+  sample.sent_bytes = static_cast<double>(sent_bytes_) + std::min(uplink_bucket_.get_balance(), 0.0);
+  sample.fresh_bytes = fresh_bytes_;
+  sample.received_bytes = received_bytes_;
+  sample.feed_cost = feed_cost_;
+  sample.max_lag = get_max_lag();
+  sample.input_wait = input_wait_;
+  // The reports of an edge's subscribers wait with the input, in every repair round.
+  if (sample.slack && policy_.is_last_hop) *sample.slack -= 2 * input_wait_;
+  meter_.record_sample(now, sample);
+  if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
+  // A link that is far below its floor and falls further, while it waits behind better ranks.
+  const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
+    const LinkSender& link = *entry.second;
+    return link.is_guaranteed_ && now - link.enqueue_time_ > tick_period_ / 2 &&
+           link.get_frontier() - now <= std::min(link.reviewed_margin_, link.slack_floor_ * 2 / 3);
+  });
+  for (LinkSender* link : links) link->reviewed_margin_ = link->get_frontier() - now;
+  starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;
+  if (is_late())
+    spdlog::trace("slack {:.0f} ms above the floor, lag {:.0f} ms, input wait {:.0f} ms, served fraction {:.2f}",
+                  to_milliseconds(sample.slack.value_or(0s)), to_milliseconds(meter_.get_lag()),
+                  to_milliseconds(input_wait_), meter_.get_served_fraction());
+
+  const bool is_cut = (is_cut_ || meter_.is_at_floor()) &&
+                      std::ranges::any_of(links_, [](const auto& entry) { return entry.second->is_shed_; });
+  if (std::exchange(is_cut_, is_cut) == is_cut) return;
+  for (LinkSender* link : links) requeue_link(now, *link);
+}
+
+void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
+  double lost_count = 0;
+  for (LinkSender* link : links) {
+    // A full uplink affects the best path too, and the loss of a worse one is that path's own.
+    const auto [reported_packets, lost_packets] =
+        link->paths_.get_path(link->paths_.get_ranking().front()).take_loss_sample();
+    uplink_sample_.reported_packets += reported_packets;
+    link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;
+    lost_count += lost_packets;
+    link->loss_.lost_packets += lost_packets;
+    link->loss_.lost_packets *= kLossDecay;
+    link->loss_.sent_packets *= kLossDecay;
+    uplink_sample_.round_trip_seconds += to_seconds(link->paths_.get_best_path().get_round_trip());
+  }
+  uplink_sample_.lost_packets += lost_count;
+  uplink_sample_.reviewed_links += static_cast<double>(links.size());
+  uplink_sample_.links.clear();
+  // A worker without loss lists its links too: they show that the loss on other workers is not the uplink's.
+  for (const LinkSender* link : links) {
+    // The peers beyond the region may all share one path.
+    const bool has_own_path = policy_.is_last_hop || link->is_regional_;
+    LinkLoss& loss = uplink_sample_.links.emplace_back(link->loss_);
+    loss.site = has_own_path ? hash_site(link->connection_) : 0;
+    loss.is_guaranteed = link->is_guaranteed_;
+  }
+  if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2) {
+    uplink_sample_.lossy_review_count = 0;
+    return;
+  }
+  ++uplink_sample_.lossy_review_count;
+  loss_time_ = uplink_sample_.time;
+}
+
+}  // namespace feedrelay

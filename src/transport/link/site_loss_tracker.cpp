@@ -1,0 +1,109 @@
+#include "transport/link/site_loss_tracker.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "transport/link/path.h"
+
+namespace feedrelay {
+namespace {
+
+// Fewer healthy sites say nothing about what they share, however many subscriptions they have.
+constexpr size_t kMinSiteCount = 4;
+// This fraction of the healthy sites may have become weak too recently to be classified.
+constexpr double kTrimmedFraction = 0.4;
+// Of one window in Site::mean_loss.
+constexpr double kWindowWeight = 0.1;
+// A full uplink spreads its loss unevenly, up to these multiples of the lower quartile.
+constexpr double kMaxWindowLossSpread = 4;
+constexpr double kMaxMeanLossSpread = 2;
+// A weak site that was suspended or has used another edge is still weak when it returns.
+constexpr Duration kSiteRetention = 1min;
+// A site without reports, such as a newcomer, is no evidence that the uplink has room. One without loss reports rarely.
+constexpr Duration kReportTimeout = 1s;
+constexpr double kMinReportedPackets = 4;
+
+double compute_loss(const LinkLoss& sum) { return sum.lost_packets / std::max(sum.sent_packets, 1.0); }
+
+double get_lower_quartile(const std::vector<double>& sorted_values) {
+  return sorted_values[(sorted_values.size() - 1) / 4];
+}
+
+void add_packets(LinkLoss& sum, const LinkLoss& link) {
+  sum.sent_packets += link.sent_packets;
+  sum.lost_packets += link.lost_packets;
+  sum.reported_packets += link.reported_packets;
+  sum.is_guaranteed |= link.is_guaranteed;
+}
+
+}  // namespace
+
+bool SiteLossTracker::Site::has_evidence(Instant now) const {
+  return service_time == now && now - report_time < kReportTimeout;
+}
+
+SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const LinkLoss> links, bool is_experiment) {
+  record_links(now, links);
+  if (!is_experiment) classify_sites(now);
+  LinkLoss total;
+  LinkLoss healthy;
+  std::vector<double> losses;
+  size_t guaranteed_count = 0;
+  double loss_free_count = 0;
+  for (const auto& [key, site] : sites_) {
+    if (!site.has_evidence(now)) continue;
+    add_packets(total, site.current);
+    if (site.is_weak) continue;
+    add_packets(healthy, site.current);
+    losses.push_back(compute_loss(site.current));
+    if (!site.current.is_guaranteed) continue;
+    ++guaranteed_count;
+    if (losses.back() < kCongestionLoss / 2) ++loss_free_count;
+  }
+  Summary summary;
+  if (guaranteed_count >= kMinSiteCount)
+    summary.loss_free_fraction = loss_free_count / static_cast<double>(guaranteed_count);
+  if (compute_loss(total) > 0)
+    summary.healthy_loss_ratio = std::clamp(compute_loss(healthy) / compute_loss(total), 0.0, 1.0);
+  if (losses.size() < kMinSiteCount) return summary;
+  summary.has_enough_sites = true;
+  std::ranges::sort(losses);
+  const double max_common_loss = get_lower_quartile(losses) * kMaxWindowLossSpread;
+  losses.resize(losses.size() - static_cast<size_t>(kTrimmedFraction * static_cast<double>(losses.size())));
+  summary.common_loss = std::accumulate(losses.begin(), losses.end(), 0.0) / static_cast<double>(losses.size());
+  if (!is_experiment) summary.common_loss = std::min(summary.common_loss, max_common_loss);
+  return summary;
+}
+
+void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links) {
+  for (const LinkLoss& link : links) {
+    Site& site = sites_.try_emplace(link.site, Site{.mean_loss = reference_loss_}).first->second;
+    if (site.service_time != now) site.current = {};
+    site.service_time = now;
+    add_packets(site.current, link);
+    if (std::min(link.reported_packets, link.sent_packets) >= std::max(kMinReportedPackets, link.sent_packets / 2))
+      site.report_time = now;
+  }
+  std::erase_if(sites_, [&](const auto& entry) { return now - entry.second.service_time > kSiteRetention; });
+}
+
+void SiteLossTracker::classify_sites(Instant now) {
+  std::vector<double> mean_losses;
+  for (auto& [key, site] : sites_) {
+    if (!site.has_evidence(now)) continue;
+    site.mean_loss += (std::clamp(compute_loss(site.current), 0.0, 1.0) - site.mean_loss) * kWindowWeight;
+    mean_losses.push_back(site.mean_loss);
+  }
+  if (mean_losses.empty()) return;
+  std::ranges::sort(mean_losses);
+  reference_loss_ = get_lower_quartile(mean_losses);
+  const double entry_threshold = kCongestionLoss + reference_loss_ * kMaxMeanLossSpread;
+  // One site without loss is enough to keep the others weak. Loss at every site may be the uplink's again.
+  const double exit_threshold = kCongestionLoss / 2 + mean_losses.front() * kMaxMeanLossSpread;
+  for (auto& [key, site] : sites_) {
+    if (site.has_evidence(now)) site.is_weak = site.mean_loss > (site.is_weak ? exit_threshold : entry_threshold);
+  }
+}
+
+}  // namespace feedrelay

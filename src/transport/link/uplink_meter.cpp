@@ -1,0 +1,190 @@
+#include "transport/link/uplink_meter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "transport/link/path.h"
+
+namespace feedrelay {
+namespace {
+
+// Two samples of each worker.
+constexpr Duration kWindow = 190ms;
+constexpr double kMaxLoss = 0.7;
+// Fewer are a burst of loss on a few healthy paths.
+constexpr double kMinLostPackets = 60;
+constexpr int kMinLossyReviewCount = 3;
+// Of the sites that are not weak, on an uplink with room.
+constexpr double kMaxResidualLoss = 0.02;
+constexpr double kDrainFactor = 0.97;
+constexpr int kMaxCutCount = 5;
+// A cut to the delivery rate leaves less than this of a full uplink's loss.
+constexpr double kMinLossRatio = 0.8;
+constexpr double kMinDeliveryRatio = 0.7;
+constexpr double kMaxRepairFactor = 1.2;
+constexpr Duration kMinForeignLossMemory = 3s;
+constexpr Duration kMaxForeignLossMemory = 1min;
+constexpr double kForeignLossNoise = 1.5;
+// Loss shows policers if it returns within this time of a limit's first cut, and reaches both of these. A limit that is
+// older has carried the served sites at their full rate.
+constexpr Duration kPolicerDetectionTime = 2s;
+constexpr double kMinPolicerLoss = 0.15;
+constexpr double kMinPolicerLossRatio = 0.6;  // Of the loss before the experiment.
+// Policers start an experiment only if three quarters of the sites have one.
+constexpr double kMaxUnpolicedFraction = 0.25;
+// The rate of an edge at its limit varies by this factor between windows.
+constexpr double kSendRateNoise = 1.1;
+// Each further experiment would shed subscriptions again.
+constexpr Duration kPolicerMemory = 20s;
+// Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
+// rate, and faster as that measurement ages.
+constexpr double kFastGrowth = 0.7;
+constexpr double kGrowthAcceleration = 0.04;
+// Beyond this multiple of the demand, a limit has no effect.
+constexpr double kIneffectiveFactor = 8;
+
+}  // namespace
+
+UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vector<UplinkSample>& starts,
+                                                     const std::vector<UplinkSample>& ends) {
+  Measurement measurement;
+  UplinkSample sum;
+  double affected_links = 0;  // Of the workers whose loss lasts.
+  for (size_t index = 0; index < ends.size(); ++index) {
+    const UplinkSample& start = starts[index];
+    const UplinkSample& end = ends[index];
+    if (end.time > start.time)
+      measurement.send_rate += {(end.sent_bytes - start.sent_bytes) / to_seconds(end.time - start.time)};
+    if (end.lossy_review_count >= kMinLossyReviewCount) affected_links += end.reviewed_links - start.reviewed_links;
+    sum.links.insert(sum.links.end(), end.links.begin(), end.links.end());
+    measurement.demand += end.demand;
+    measurement.has_waiting_subscriptions |= end.waiting_count > 0;
+    for (const auto field : {&UplinkSample::sent_packets, &UplinkSample::lost_packets, &UplinkSample::reported_packets,
+                             &UplinkSample::reviewed_links, &UplinkSample::round_trip_seconds})
+      sum.*field += end.*field - start.*field;
+  }
+  const SiteLossTracker::Summary sites = sites_.update(now, sum.links, cut_count_ > 0);
+  measurement.loss =
+      std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
+  measurement.common_loss = std::min(measurement.loss, sites.common_loss);
+  measurement.has_enough_sites = sites.has_enough_sites;
+  measurement.loss_free_fraction = sites.loss_free_fraction;
+  measurement.is_lasting =
+      sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
+  measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
+  return measurement;
+}
+
+void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) {
+  const Duration elapsed = now - start_time_;
+  if (elapsed < (settle_time_ > 0s ? settle_time_ : kWindow)) return;
+  const std::vector<UplinkSample> starts = std::exchange(starts_, samples);
+  start_time_ = now;
+  // A window that includes a stall says nothing about rates.
+  if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
+
+  const Measurement measurement = measure_window(now, starts, samples);
+  has_common_loss_ = measurement.loss > kCongestionLoss && measurement.common_loss > kMaxResidualLoss;
+  // Loss that began at a few sites may be their own, so an experiment that seems to end it has to be repeated.
+  if (!measurement.has_enough_sites && measurement.is_lasting && measurement.loss > kCongestionLoss &&
+      limit_ >= kUnlimitedRate)
+    foreign_loss_expiry_ = std::max(foreign_loss_expiry_, now);
+  const bool is_new_loss =
+      measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
+      measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
+  // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
+  const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
+  if (has_policed_sites(now, measurement)) {
+    foreign_loss_ = *steady_load_loss_;
+    foreign_loss_memory_ = kPolicerMemory;
+    foreign_loss_expiry_ = now + kPolicerMemory;
+    settle_time_ = kWindow;
+    return lift_limit();
+  }
+  if (is_expected ? has_common_loss_ : is_new_loss) {
+    settle_time_ = kWindow + measurement.round_trip;
+    return handle_loss(now, measurement);
+  }
+  if (measurement.common_loss <= kMaxResidualLoss && measurement.demand > DataRate{})
+    loss_free_rates_ = {loss_free_rates_[1],
+                        std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
+                                                  measurement.send_rate * (1 / kMaxRepairFactor)))};
+  if (cut_count_ > 0 && (has_recent_foreign_loss(now) || (!measurement.has_enough_sites && !is_confirmed()))) {
+    // The other cause may just have ended, or too few sites are left to tell. If neither, the loss returns.
+    foreign_loss_expiry_ = kLongAgo;
+    settle_time_ = kWindow;
+    lift_limit();
+  } else if (std::exchange(cut_count_, 0) > 0) {
+    confirmed_rate_ = limit_;
+    ++confirmation_count_;
+  } else if (limit_ < kUnlimitedRate) {
+    raise_limit(now, elapsed, measurement);
+  }
+}
+
+// A cut slows every link, so it also ends the loss at policers. Shedding then gives some links their full rate again.
+// On a full uplink they lose nothing, and one that has become slower still loses packets on all links.
+bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement) const {
+  if (!steady_load_loss_ || !is_confirmed() || now - first_cut_time_ >= kPolicerDetectionTime) return false;
+  const bool has_shed = measurement.demand > DataRate{} && measurement.demand <= limit_;
+  const DataRate safe_rate = confirmed_rate_ > DataRate{} ? confirmed_rate_ : limit_;
+  return has_shed && measurement.send_rate < safe_rate * kSendRateNoise &&
+         measurement.loss > std::max(kMinPolicerLoss, *steady_load_loss_ * kMinPolicerLossRatio) &&
+         measurement.common_loss < measurement.loss / 2 && measurement.loss_free_fraction < kMaxUnpolicedFraction;
+}
+
+void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
+  const DataRate delivery_rate = measurement.get_delivery_rate();
+  spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
+  if (limit_ >= kUnlimitedRate) {
+    first_cut_time_ = now;
+    steady_load_loss_ = measurement.demand <= loss_free_rates_[0] ? std::optional(measurement.loss) : std::nullopt;
+  }
+  max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
+  has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
+  // Loss is reported late, so the first measurement is too low for a comparison.
+  const bool is_unaffected = measurement.loss > max_loss_ * kMinLossRatio && cut_count_ >= 2;
+  // A full uplink delivers the same after a cut. Other loss leaves a fraction of each lower limit.
+  const bool has_lost_throughput = cut_count_ >= 2 && delivery_rate < delivery_rate_ * kMinDeliveryRatio;
+  delivery_rate_ = measurement.loss < kMaxLoss ? delivery_rate : DataRate{};
+  if (is_unaffected || has_lost_throughput || cut_count_ == kMaxCutCount) {
+    foreign_loss_memory_ = has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory)
+                                                        : kMinForeignLossMemory;
+    foreign_loss_ = measurement.loss;
+    foreign_loss_expiry_ = now + foreign_loss_memory_;
+    return lift_limit();
+  }
+  // If few repairs keep up with the demand, it may be only the bursts that exceed the uplink.
+  const bool is_keeping_up = cut_count_ == 0 && delivery_rate >= measurement.demand &&
+                             measurement.send_rate < measurement.demand * kMaxRepairFactor;
+  const DataRate burst_limit = std::min(limit_, measurement.send_rate * 2) * 0.75;
+  // Loss is reported late, and not at all by links that receive nothing. After a rise of the load, the rate before it
+  // is the better estimate.
+  const DataRate estimate = cut_count_ == 0 ? std::min(delivery_rate, loss_free_rates_[0]) : delivery_rate;
+  limit_ = std::min(limit_, is_keeping_up ? std::max(delivery_rate, burst_limit) : estimate) * kDrainFactor;
+  if (cut_count_ == 0 && measurement.send_rate > confirmed_rate_) limit_ = std::max(limit_, confirmed_rate_);
+  ++cut_count_;
+  cut_time_ = now;
+}
+
+void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
+  const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
+  limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? kFastGrowth : slow_growth) * to_seconds(elapsed));
+  if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
+}
+
+bool UplinkMeter::has_recent_foreign_loss(Instant now) const {
+  return now < foreign_loss_expiry_ + kMinForeignLossMemory;
+}
+
+void UplinkMeter::lift_limit() {
+  limit_ = kUnlimitedRate;
+  cut_count_ = 0;
+  confirmed_rate_ = {};
+  has_responded_ = false;
+}
+
+}  // namespace feedrelay

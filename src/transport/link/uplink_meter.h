@@ -1,0 +1,99 @@
+// Measures the real rate of a relay's uplink, from the loss that its downstream peers report together.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/base/units.h"
+#include "transport/link/site_loss_tracker.h"
+
+namespace feedrelay {
+
+// Of one worker.
+struct UplinkSample {
+  Instant time;
+  // Cumulative.
+  double sent_packets = 0;
+  double sent_bytes = 0;
+  double spare_bytes = 0;  // The part of sent_bytes on links without a guarantee.
+  double lost_packets = 0;
+  double reported_packets = 0;    // The packets whose fate the peers have reported.
+  double reviewed_links = 0;      // Each link that carries a feed counts at every review.
+  double round_trip_seconds = 0;  // The sum over reviewed_links.
+  // Current.
+  DataRate demand;
+  size_t waiting_count = 0;    // Shed subscriptions or feeds, and 1 for a gateway's demand above the limit.
+  int lossy_review_count = 0;  // Consecutive reviews with more than ordinary loss.
+  std::vector<LinkLoss> links;
+};
+
+// Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
+// meter limits the relay to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
+// Afterwards the limit rises again, quickly while subscriptions wait for it.
+class UplinkMeter {
+ public:
+  // `samples` has the latest one of each worker.
+  void update(Instant now, const std::vector<UplinkSample>& samples);
+
+  // What the relay may send, or kUnlimitedRate.
+  DataRate get_limit() const { return limit_; }
+  // True from the first experiment that has ended or halved the loss, until the limit is lifted.
+  bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
+  // True while an unconfirmed limit holds, and until the workers' reports show that it was lifted.
+  bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
+  // True from the first sign of a full uplink, which may be too weak for an experiment.
+  bool has_common_loss() const { return has_common_loss_; }
+  // Changes whenever loss has turned out to be the uplink's.
+  uint64_t get_confirmation_count() const { return confirmation_count_; }
+
+ private:
+  struct Measurement {
+    DataRate send_rate;
+    DataRate demand;
+    double loss = 0;                // Without the weak sites.
+    double common_loss = 0;         // The part that most sites share.
+    double loss_free_fraction = 0;  // Of the sites that get their full rate.
+    bool is_lasting = false;        // An interruption is reported all at once.
+    bool has_enough_sites = false;
+    bool has_waiting_subscriptions = false;
+    Duration round_trip{};
+
+    DataRate get_delivery_rate() const { return send_rate * (1 - loss); }
+  };
+
+  Measurement measure_window(Instant now, const std::vector<UplinkSample>& starts,
+                             const std::vector<UplinkSample>& ends);
+  bool has_policed_sites(Instant now, const Measurement& measurement) const;
+  void handle_loss(Instant now, const Measurement& measurement);
+  void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
+  bool has_recent_foreign_loss(Instant now) const;
+  void lift_limit();
+
+  SiteLossTracker sites_;
+  std::vector<UplinkSample> starts_;  // Of the current window.
+  Instant start_time_ = kLongAgo;
+  Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
+  DataRate limit_ = kUnlimitedRate;
+  bool has_common_loss_ = false;
+  // The loss that began the current limit, unless it followed a rise of the load, which points to the uplink.
+  std::optional<double> steady_load_loss_;
+  Instant first_cut_time_ = kLongAgo;  // Of the current limit.
+  // In the current experiment.
+  double max_loss_ = 0;
+  DataRate delivery_rate_;      // After the previous cut. 0 if that is unknown.
+  bool has_responded_ = false;  // Its cuts have halved the loss.
+  int cut_count_ = 0;
+  Instant cut_time_ = kLongAgo;
+  // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that
+  // one is known to have fitted.
+  std::array<DataRate, 2> loss_free_rates_{kUnlimitedRate, kUnlimitedRate};
+  DataRate confirmed_rate_;  // The limit that last ended the loss.
+  uint64_t confirmation_count_ = 0;
+  double foreign_loss_ = 0;  // That an experiment has not ended.
+  Duration foreign_loss_memory_{};
+  Instant foreign_loss_expiry_ = kLongAgo;
+};
+
+}  // namespace feedrelay

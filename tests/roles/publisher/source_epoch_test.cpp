@@ -1,0 +1,41 @@
+// The heartbeat of a publisher whose process has been stopped, while its input waited in the receive buffer.
+#include "roles/publisher/source_epoch.h"
+
+#include <gtest/gtest.h>
+
+namespace feedrelay {
+namespace {
+
+TEST(SourceEpoch, TheHeartbeatDoesNotPassUnreadInputAfterAStall) {
+  Feed feed("feed", {2500ms, DataRate::from_mbps(1)});
+  SourceEpoch epoch(make_epoch_id("feed", 1), 0, 0s);
+  const auto advance_heartbeat = [&](Duration elapsed) {
+    epoch.update_feed(Instant{elapsed}, feed, {}, false);
+    return feed.find_epoch(epoch.get_id())->get_info().heartbeat.time_since_epoch();
+  };
+  EXPECT_EQ(advance_heartbeat(10s), 10s);
+  EXPECT_EQ(advance_heartbeat(10200ms), 10200ms);
+  EXPECT_EQ(advance_heartbeat(13s), 10200ms);
+  epoch.make_header(Instant{11s}, false);
+  EXPECT_EQ(advance_heartbeat(13010ms), 11s);
+  // The encoder has fallen silent during the stall.
+  EXPECT_EQ(advance_heartbeat(13200ms), 13200ms);
+}
+
+TEST(SourceEpoch, TheHeartbeatWaitsForAnInputThatBuffersAgainAfterAStall) {
+  Feed feed("feed", {2500ms, DataRate::from_mbps(1)});
+  SourceEpoch epoch(make_epoch_id("feed", 1), 0, 0s);
+  const auto advance_heartbeat = [&](Duration elapsed) {
+    epoch.update_feed(Instant{elapsed}, feed, {}, false, [] { return 1s; });
+    return feed.find_epoch(epoch.get_id())->get_info().heartbeat.time_since_epoch();
+  };
+  advance_heartbeat(10s);
+  for (Duration time = 13s; time <= 14s; time += 200ms) EXPECT_EQ(advance_heartbeat(time), 10s);
+  EXPECT_EQ(advance_heartbeat(14200ms), 14200ms);
+  // The input's buffer outlasts this stall.
+  advance_heartbeat(15s);
+  EXPECT_EQ(advance_heartbeat(15200ms), 15200ms);
+}
+
+}  // namespace
+}  // namespace feedrelay

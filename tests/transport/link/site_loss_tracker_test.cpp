@@ -1,0 +1,53 @@
+#include "transport/link/site_loss_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace feedrelay {
+namespace {
+
+class SiteLossTrackerTest : public testing::Test {
+ protected:
+  // `losses` has the loss of each site, by its index.
+  SiteLossTracker::Summary run_windows(int window_count, const std::vector<double>& losses) {
+    std::vector<LinkLoss> links;
+    links.reserve(losses.size());
+    for (const double loss : losses) links.push_back({links.size(), 1000, 1000 * loss, 1000});
+    SiteLossTracker::Summary summary;
+    for (int index = 0; index < window_count; ++index) summary = tracker_.update(now_ += 200ms, links, is_experiment_);
+    return summary;
+  }
+
+  SiteLossTracker tracker_;
+  Instant now_{1h};
+  bool is_experiment_ = false;
+};
+
+TEST_F(SiteLossTrackerTest, WeakSitesDoNotAddToTheLossOfAFullUplink) {
+  run_windows(20, {0, 0, 0, 0, 0.5, 0.5, 0.5, 0.5});
+  const auto summary = run_windows(1, {0.2, 0.2, 0.2, 0.2, 0.6, 0.6, 0.6, 0.6});
+  EXPECT_NEAR(summary.common_loss, 0.2, 1e-9);
+  EXPECT_NEAR(summary.healthy_loss_ratio, 0.5, 1e-9);
+}
+
+TEST_F(SiteLossTrackerTest, SitesStayWeakAfterASuspensionAndWhenHealthySitesLeave) {
+  run_windows(20, {0, 0.4, 0.4, 0.4, 0.4, 0.4, 0, 0, 0, 0});
+  run_windows(50, {0});
+  EXPECT_EQ(run_windows(20, {0, 0.4, 0.4, 0.4, 0.4, 0.4}).common_loss, 0);
+}
+
+TEST_F(SiteLossTrackerTest, UnevenLossStartsNoExperimentButDoesNotEndOne) {
+  const std::vector<double> losses{0, 0, 0.4, 0.4, 0.4, 0.4};
+  EXPECT_EQ(run_windows(1, losses).common_loss, 0);
+  is_experiment_ = true;
+  EXPECT_NEAR(run_windows(10, losses).common_loss, 0.2, 1e-9);
+}
+
+TEST_F(SiteLossTrackerTest, LossAtEverySiteCountsAgainAtWeakSites) {
+  run_windows(20, {0, 0, 0.2, 0.2, 0.2});
+  EXPECT_NEAR(run_windows(5, {0.4, 0.4, 0.4, 0.4, 0.4}).common_loss, 0.4, 1e-9);
+}
+
+}  // namespace
+}  // namespace feedrelay
