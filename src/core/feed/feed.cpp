@@ -136,7 +136,24 @@ void Feed::merge_epoch(Instant now, const EpochInfo& info, bool updates_clock, c
     if (!inherited || inherited->epoch == successor->get_id()) continue;
     if (Epoch* replaced = find_epoch(inherited->epoch)) replaced->truncate(*inherited);
   }
+  apply_exact_joins();
   record_ended_epochs(now);
+}
+
+// A successor that is no standby finds its position only after its epoch has started, so it has no cut. It records the
+// end of its parent in the history, and carries the payloads that the parent has announced after that.
+void Feed::apply_exact_joins() {
+  const auto is_exact_successor = [](const auto& epoch) {
+    return !epoch->get_info().cut && epoch->get_info().join_flags.get_join() == EpochJoin::kExact;
+  };
+  if (epochs_.size() < 2 || std::ranges::none_of(epochs_, is_exact_successor)) return;
+  for (const auto& epoch : epochs_) {
+    const EpochSummary* summary = history.find_summary(epoch->get_id());
+    if (summary == nullptr || !summary->is_truncated || epoch->get_summary().is_truncated) continue;
+    const Packet* last = epoch->get_ring().find(summary->published.end - 1);
+    epoch->truncate({epoch->get_id(), summary->published.end,
+                     last != nullptr ? last->get_header().timestamp : epoch->get_timestamp(summary->last_slot)});
+  }
 }
 
 // Subscribers report the packets of the evicted epoch as a gap, so it is the one that holds the fewest.

@@ -105,6 +105,7 @@ class Feed {
 
  private:
   void evict_epoch();
+  void apply_exact_joins();
   void record_ended_epochs(Instant now);
   bool has_index_capacity(const Epoch& epoch) const;
 

@@ -227,6 +227,13 @@ void FeedStamper::stamp_after_predecessor(Instant now, const InputHistory& histo
   if (first_packet_) first_packet_->time -= last.copy_lag;
 }
 
+void FeedStamper::truncate_parent(StreamPosition end, Instant last_arrival_time) {
+  feed_.history.add_summary({.id = end.epoch,
+                             .published = {options_.first_sequence, end.end},
+                             .last_slot = last_arrival_time + get_delay(),
+                             .is_truncated = true});
+}
+
 std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const BoundaryPayload& first) {
   update_feed(now);
   Epoch& epoch = *feed_.find_epoch(epoch_.get_id());

@@ -65,6 +65,8 @@ class FeedStamper {
   // Stamps `history` from `first` on in the empty current epoch. `last` is the predecessor's last payload.
   void stamp_after_predecessor(Instant now, const InputHistory& history, const InputHistory::Iterator& first,
                                const BoundaryPayload& last);
+  // Tells the relays and subscribers that the current epoch has the predecessor's payloads from `end` on.
+  void truncate_parent(StreamPosition end, Instant last_arrival_time);
   // Ends the current epoch on the live path before `first`, a successor's first payload. Later input is only saved.
   // Returns its last packet, or nothing if it holds none before `first`.
   std::optional<LastPacket> end_before_successor(Instant now, const BoundaryPayload& first);

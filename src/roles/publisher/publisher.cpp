@@ -443,6 +443,8 @@ class Publisher::State final : public FeedProvider {
     // Input that is skipped only for its time may be all that a pipe has, and no other epoch has it.
     if (!match && first != history_.begin() && (first - 1)->arrival_time > stamper_.get_last_arrival_time())
       tentative_.keep_waiting_input();
+    if (handover.join == EpochJoin::kExact && handover.parent && !handover.is_parent_complete)
+      stamper_.truncate_parent(*handover.parent, last.time);
     linker_.set_handover(handover);
     stamper_.stamp_after_predecessor(now, history_, first, last);
     tentative_.discard_waiting_input();
