@@ -178,7 +178,9 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     const Packet& first = *ring.find(sequence);
     const Instant slot = epoch.get_slot(first);
     // Releasing early across a hole would give up a packet that can still arrive in time.
-    const Instant hole_deadline = now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout : slot - lead_;
+    const Instant hole_deadline = early_release_                 ? slot - early_release_->hole_lead
+                                  : now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout
+                                                                 : slot - lead_;
     if (sequence != current_->next && hole_deadline > now) return hole_deadline;
     if (slot > now + lookahead_) return slot - lead_;
     if (is_host_late(epoch, &first)) {

@@ -14,12 +14,14 @@ namespace feedrelay {
 class ReleaseBuffer {
  public:
   // Starts at the first keyframe that feed.demand covers. Aims at `lead` before each slot, and releases the packets
-  // of the following `granularity` with it.
-  ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration lead, Duration granularity)
+  // of the following `granularity` with it. `early_release` replaces `lead`.
+  ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration lead, Duration granularity,
+                std::optional<EarlyRelease> early_release = {})
       : feed_(feed),
         listener_(listener),
-        lead_(lead),
-        lookahead_(lead + granularity),
+        lead_(early_release ? early_release->lead : lead),
+        lookahead_(lead_ + granularity),
+        early_release_(early_release),
         signal_(feed, listener, lookahead_) {
     feed.keeps_late_cut_packets = true;
   }
@@ -65,6 +67,7 @@ class ReleaseBuffer {
   ReleaseListener& listener_;
   Duration lead_;
   Duration lookahead_;
+  std::optional<EarlyRelease> early_release_;
   SignalMonitor signal_;
   std::optional<Position> current_;
   Instant last_slot_;                     // Of the current epoch, which the feed may have dropped.

@@ -11,6 +11,12 @@
 
 namespace feedrelay {
 
+// How long before their slots packets are released to a listener that forwards them to a receiver with a buffer.
+struct EarlyRelease {
+  Duration lead{};
+  Duration hole_lead{};  // Packets wait behind a missing one until then. At most `lead`.
+};
+
 class ReleaseListener {
  public:
   virtual ~ReleaseListener() = default;

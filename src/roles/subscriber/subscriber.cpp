@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/admission/client/pinned_edge_selector.h"
 #include "control/admission/protocol/admission_messages.h"
 #include "control/admission/protocol/admission_service.h"
 #include "control/routing/range_scheduler.h"
@@ -53,10 +54,12 @@ class Subscriber::State final : public SubscriberHost {
         feed_(options.feed, kDefaultParameters),
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
-        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity),
+        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity, options.early_release),
         scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
-        selector_(create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
+        selector_(options.pinned_edge
+                      ? create_pinned_edge_selector(environment, *options.pinned_edge, options.feed, *this)
+                      : create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
     if (options.site) site_.emplace(std::move(options.site), options.rank);
   }
 

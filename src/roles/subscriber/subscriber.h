@@ -7,6 +7,7 @@
 
 #include "control/admission/protocol/verdict.h"
 #include "core/config/network_config.h"
+#include "core/feed/release_listener.h"
 #include "roles/protocol/status.h"
 #include "roles/subscriber/delivery_reporter.h"
 #include "roles/subscriber/site_budget.h"
@@ -31,6 +32,10 @@ struct SubscriberOptions {
   // Shared by the feeds behind one access link. A shortage there suspends those with the highest `rank` first.
   std::shared_ptr<SiteBudget> site;
   size_t rank = 0;
+  // Set in place of `gateways` if the subscriber runs inside this edge. See create_pinned_edge_selector.
+  std::optional<NodeContact> pinned_edge;
+  // Set if the listener's receiver holds the packets until their slots.
+  std::optional<EarlyRelease> early_release;
 };
 
 // Callbacks run inside receive and poll. They must not destroy the subscriber.

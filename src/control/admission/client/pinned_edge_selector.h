@@ -1,0 +1,13 @@
+// The edge selector of a subscriber that runs inside an edge, on behalf of a receiver that is connected to that edge.
+#pragma once
+
+#include "control/admission/protocol/admission_service.h"
+
+namespace feedrelay {
+
+// Claims `feed` at `edge` only, and asks no directory. Every refusal is final, and so is the loss of the connection:
+// only the receiver can move to another edge.
+std::unique_ptr<EdgeSelector> create_pinned_edge_selector(const Environment& environment, NodeContact edge,
+                                                          std::string feed, SubscriberHost& host);
+
+}  // namespace feedrelay
