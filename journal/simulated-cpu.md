@@ -87,3 +87,23 @@ The protocol without backpressure, with seeds 1 to 3:
 
 We expected a subscriber to stay behind after losing its CPU time. In the model it recovers within one delay, even at 90% steal. The real
 machines were limited in their receive path, which `site-stays-behind` models as a link with a long queue.
+
+## The venue's host that stayed behind
+
+The misses of `venue-host-stays-behind` came from the model. It gave the saver a thread of its own, and so half of the publisher's
+share of the cores, while `publish` runs both on one thread. The live thread still paid for all input, and did not run from 8.0 s to 15.6 s.
+
+| Change | Missed |
+|---|---|
+| None | 4,660 (seed 1) |
+| The saver pauses its fetches while its host runs it late | 1,712 to 2,808 in 12 seeds, and packets were saved too late |
+| **One thread for both, as in `publish`.** The publishers use the same 3.7 s of CPU time | 0 in 20 fresh seeds, of 206,136 owed in each |
+
+The pause was dropped, because real processes gain nothing from it. A real `publish` of 21 Mbit/s with three archives was held to a share of its
+usual CPU time with SIGSTOP, in one run each:
+
+| Share for 5 s, and for the next 14 s | Without the pause | With it |
+|---|---|---|
+| 55%, 55%; and 40%, 80% | None of 64,000 missing | None |
+| 15%, 100% | 7,342 missing, 1 of them stamped after the 5 s | 7,815, and 34 |
+| 15%, 130% (two runs) | 8,996 and 9,053; 61 and 125 | Not run |

@@ -21,8 +21,12 @@ constexpr size_t kMaxOverduePolls = 1s / kWakeLatency;
 
 }  // namespace
 
-Socket::Socket(Machine& machine, uint16_t port)
-    : machine_(machine), local_port_(port), public_port_(port), cpu_(machine.get_cpu(), machine.get_now()) {}
+Socket::Socket(Machine& machine, uint16_t port, Socket* sibling)
+    : machine_(machine),
+      local_port_(port),
+      public_port_(port),
+      own_cpu_(machine.get_cpu(), machine.get_now()),
+      cpu_(sibling != nullptr ? sibling->cpu_ : own_cpu_) {}
 
 void Socket::attach_node(Node& node) {
   node_ = &node;
@@ -163,8 +167,8 @@ uint64_t Machine::count_socket_drops() const {
   return count;
 }
 
-Socket& Machine::open_socket(uint16_t port) {
-  sockets_.push_back(std::make_unique<Socket>(*this, port != 0 ? port : allocate_port()));
+Socket& Machine::open_socket(uint16_t port, Socket* sibling) {
+  sockets_.push_back(std::make_unique<Socket>(*this, port != 0 ? port : allocate_port(), sibling));
   open_sockets_.push_back(sockets_.back().get());
   return *sockets_.back();
 }

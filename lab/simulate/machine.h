@@ -25,7 +25,8 @@ class Shard;
 // One UDP socket, bound on all of its machine's addresses, and the event loop of the node behind it.
 class Socket final : public Network, private VirtualTime::Handler {
  public:
-  Socket(Machine& machine, uint16_t port);
+  // If `sibling` is not null, both sockets are served by one thread.
+  Socket(Machine& machine, uint16_t port, Socket* sibling);
 
   // `node` is polled at once. It must stay valid until the machine closes its sockets.
   void attach_node(Node& node);
@@ -71,7 +72,8 @@ class Socket final : public Network, private VirtualTime::Handler {
   Duration receive_wait_{};
   size_t unpolled_datagram_count_ = 0;  // Taken from `backlog_` since the last poll.
   Duration unpolled_since_{};
-  WorkerCpu cpu_;
+  WorkerCpu own_cpu_;
+  WorkerCpu& cpu_;
 };
 
 class Machine {
@@ -98,7 +100,7 @@ class Machine {
   void add_failure(const std::string& kind, std::string_view message) const;
   // Port 0 picks an unused one. Sockets on one port form a group, in which a datagram's worker byte selects.
   // The socket lives as long as the machine.
-  Socket& open_socket(uint16_t port = 0);
+  Socket& open_socket(uint16_t port = 0, Socket* sibling = nullptr);
   Environment make_environment(Socket& socket, const Credentials& credentials);
 
   // The process ends: its nodes may be destroyed afterwards.

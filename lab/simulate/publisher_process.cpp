@@ -54,7 +54,7 @@ void PublisherProcess::start_saver(const Profile& profile, const Identity& ident
     const std::lock_guard lock(world_.archive_checker_mutex);
     world_.archive_checker.on_saved(machine_.get_now(), feed_index_, epoch, range);
   };
-  saver_socket_ = &machine_.open_socket();
+  saver_socket_ = &machine_.open_socket(0, socket_);
   saver_ = std::make_unique<Saver>(world_.make_environment(machine_, *saver_socket_, identity),
                                    SaverOptions{.feed = world_.plan.feeds[feed_index_].name,
                                                 .archives = profile.archives,
