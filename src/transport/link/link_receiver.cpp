@@ -469,13 +469,17 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
 }
 
 // These values come from a publisher, through any number of nodes. They must not cost other feeds their progress.
-size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) const {
+size_t LinkReceiver::remove_impossible_epochs(Instant now, FeedProgress& progress) {
   const auto is_permitted = [&](EpochId id) {
     return permitted_epochs_.empty() || std::ranges::count(permitted_epochs_, id) > 0;
   };
-  // A correct publisher may remember more of its epochs than are permitted.
-  if (progress.history)
-    std::erase_if(progress.history->epochs, [&](const auto& epoch) { return !is_permitted(epoch.id); });
+  // A correct publisher may remember more of its epochs than are permitted. It also ends one epoch of its predecessor.
+  const auto is_foreign = [&](const EpochSummary& epoch) {
+    if (is_permitted(epoch.id)) return false;
+    if (epoch.is_truncated && !parent_epoch_) parent_epoch_ = epoch.id;
+    return !epoch.is_truncated || epoch.id != parent_epoch_;
+  };
+  if (progress.history) std::erase_if(progress.history->epochs, is_foreign);
   return std::erase_if(progress.epochs, [&](const EpochProgress& entry) {
     const EpochInfo& info = entry.info;
     const Instant source_time = now - *clock_.get_offset() + info.clock_offset;

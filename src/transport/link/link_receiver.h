@@ -136,7 +136,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
   void issue_credit(Instant now, InboundPath& path, const LinkProgress& progress);
-  size_t remove_impossible_epochs(Instant now, FeedProgress& progress) const;
+  size_t remove_impossible_epochs(Instant now, FeedProgress& progress);
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
                                             bool is_renewing);
   FeedPull::LinkContext get_pull_context() const;
@@ -156,6 +156,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration idle_interval_;
   bool adopts_feed_parameters_ = false;
   std::vector<EpochId> permitted_epochs_;  // Empty if all are.
+  std::optional<EpochId> parent_epoch_;    // The only other epoch that the peer may truncate in the history.
 
   absl::InlinedVector<FeedPull, 1> pulls_;
   std::vector<std::string> cancelled_feeds_;

@@ -54,6 +54,27 @@ TEST_P(OverlapTest, TheSuccessorOfAKilledPublisherRepeatsNoPayload) {
   EXPECT_EQ(get_rtp_step(find_takeover()), 1);
 }
 
+// The parameter is for how long the first publisher's heartbeats arrive without its packets.
+class UnsentTailTest : public HandoverTest, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(Durations, UnsentTailTest, testing::Values(50ms, 80ms, 120ms));
+
+TEST_P(UnsentTailTest, AnExactJoinLeavesNoGapForPacketsThatAKilledPublisherHasOnlyAnnounced) {
+  encode_for(2s);
+  start_publisher(spare_);
+  encode_for(180ms - GetParam());
+  network_.filter = [filter = network_.filter](SentDatagram& datagram) {
+    const bool is_media =
+        datagram.get_type() == DatagramType::kMedia || datagram.get_type() == DatagramType::kMediaBundle;
+    return (datagram.source != make_test_address(kMain) || !is_media) && filter(datagram);
+  };
+  encode_for(GetParam());
+  kill_publisher(main_);
+  encode_for(3s);
+  expect_whole_stream();
+  EXPECT_EQ(get_join(), EpochJoin::kExact);
+  EXPECT_EQ(get_rtp_step(find_takeover()), 1);
+}
+
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsRestart) {
   encode_for(2s);
   kill_publisher(main_);
