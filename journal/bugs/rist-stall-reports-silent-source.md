@@ -1,4 +1,4 @@
-# A stall of `publish` with a RIST input is reported as a silent encoder (partly fixed)
+# A stall of `publish` with a RIST input is reported as a silent encoder
 
 **Found by** the independent connector test (model-run).
 
@@ -13,6 +13,10 @@ and the next one claimed that no input had arrived.
 
 **Cost.** An encoder that falls silent in such a stall is reported up to that delay later, and can count as `signal_lost` until then.
 
-**Still open** after a stall of over twice `buffer` (`test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source`, expected to fail). librist takes its clock offset from the backlog's
-oldest packet, and then passes a hole only after twice `buffer`. The input pauses for about 1 s, of which 0.5 s are reported. A new receiver would need a made-up first packet with
-the current timestamp, and the backlog marked as retransmissions, which `recalculate_clock_offset` ignores. That was designed and not built.
+**After a stall of over twice `buffer`** librist takes its clock offset from the backlog's oldest packet, and then passes a hole only after twice `buffer`. Two things followed.
+The input paused for about 1 s behind the backlog, and `ReleaseStamper` did not relate that loss to the stall. It now does, for twice `buffer`, so the pause starts an epoch. That alone
+did not pass the test: if the backlog itself is behind a hole, its first packet comes after the heartbeat's wait, which is now twice the delay too.
+`test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source` passes, and so did nine model-run combinations of 200 to 2,000 ms of `buffer` and stalls of 1.2 to 6 s, three stalls each.
+
+The pause itself remains. To avoid it, a new receiver would need a made-up first packet with the current timestamp, and the backlog marked as retransmissions, which
+`recalculate_clock_offset` ignores. That was designed and not built.

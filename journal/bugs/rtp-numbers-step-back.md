@@ -36,4 +36,10 @@ epoch ID now select the SSRC. An epoch that continues a position inherits them, 
 has repaired; without it a decoder would discard those packets. One draw in 256 repeats the SSRC, and then behaves as before. ffmpeg ignores the SSRC, so it now
 discards packets after a jump back. Walking forward to the right number in steps below 3,000 would have spared it that, at the price of 22 false losses and 5 s of disagreement; it was not built.
 
+**A bounded offset.** The offset lasted for ever if no publisher skipped: one that died first, a repeated SSRC, or an outdated spool. It now ends after 10 s, and the event
+`rtp_discontinuity` reports its start and every step back (`RtpNumbering.AgreesWithALaterSubscriberAgainIfNoPublisherSkipsTheRepeatedNumbers`). No design has both
+agreement and no step back: a new subscriber's number depends on the stream alone, and lies behind half of the numbers that an unreachable running one may have written last.
+Rejected: an SSRC per offset, which never steps back and ends a merge for good; and filler packets that lead ffmpeg forward, which are not the source's. With a step back by 20,000
+in the middle of 424 kB, ffmpeg wrote 176 kB, and 396 kB with `-reorder_queue_size 0`.
+
 **From the spool.** If no ingest knows a predecessor, the numbers continue after the spool's last packet (`RtpSequenceNumbersContinueIfTheGatewayRestartsToo`).

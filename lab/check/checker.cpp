@@ -358,8 +358,8 @@ void SubscriptionChecker::skip_to(Duration now, PacketIndex index, std::optional
   count_absent(now, index, Absence::kUnreported);
 }
 
-// An epoch change stands only for the packets before the new epoch. No gap report can name input that neither publisher
-// has numbered.
+// An epoch change stands only for the packets before the new epoch. No gap report can name input that this epoch
+// has not numbered.
 void SubscriptionChecker::skip_with_standby(Duration now, PacketIndex index, std::optional<EpochId> epoch) {
   PacketIndex implied_end = 0;
   if (unmatched_epoch_changes_ > 0 && index > next_index_) {
@@ -368,7 +368,9 @@ void SubscriptionChecker::skip_with_standby(Duration now, PacketIndex index, std
     // Payloads do not show which release matches the change, so it stands for one absence.
     if (!epoch) unmatched_epoch_changes_ = 0;
   }
-  const auto is_implied = [&](PacketIndex packet) { return packet < implied_end || !record_.is_stamped(packet); };
+  const auto is_implied = [&](PacketIndex packet) {
+    return packet < implied_end || !record_.is_stamped(packet, epoch);
+  };
   while (next_index_ < index) {
     PacketIndex end = next_index_ + 1;
     while (end < index && is_implied(end) == is_implied(next_index_)) ++end;
@@ -461,7 +463,9 @@ void SubscriptionChecker::finish(Duration now) {
   if (is_accepted() && epoch_ == nullptr) finish_without_start(now);
   if (epoch_ != nullptr) {
     const PacketIndex end = record_.find_first_index(now - delay_ - kReleaseTolerance);
-    if (end > next_index_ && unmatched_epoch_changes_ > 0) skip_to(now, end - 1);
+    // A new epoch without a due packet stands for the rest of the current one, like any other.
+    const bool has_due_successor = record_.has_standby() || end > record_.get_end_index(*epoch_);
+    if (end > next_index_ && unmatched_epoch_changes_ > 0 && has_due_successor) skip_to(now, end - 1);
     count_absent(now, end, Absence::kImplied);
     if (absence_begin_) end_absence(now);
   }

@@ -88,8 +88,10 @@ const PublishedRun* FeedRecord::find_run(EpochId epoch, Sequence sequence) const
   return found;
 }
 
-bool FeedRecord::is_stamped(PacketIndex index) const {
-  const auto has_packet = [&](const PublishedRun& run) { return index - run.first_index < load_packet_count(run); };
+bool FeedRecord::is_stamped(PacketIndex index, std::optional<EpochId> epoch) const {
+  const auto has_packet = [&](const PublishedRun& run) {
+    return run.epoch == epoch.value_or(run.epoch) && index - run.first_index < load_packet_count(run);
+  };
   return std::ranges::any_of(get_runs(0), has_packet) || std::ranges::any_of(get_runs(1), has_packet);
 }
 

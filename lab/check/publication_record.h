@@ -61,8 +61,8 @@ class FeedRecord {
   WallTime get_timestamp(EpochId epoch, Sequence sequence, PacketIndex index) const;
   // With a standby: the run that holds `sequence` of `epoch`, or else the epoch's last one. Null for an unknown epoch.
   const PublishedRun* find_run(EpochId epoch, Sequence sequence) const;
-  // With a standby: whether either publisher has given packet `index` a sequence number.
-  bool is_stamped(PacketIndex index) const;
+  // With a standby: whether packet `index` has a sequence number in `epoch`, or in any epoch if that is empty.
+  bool is_stamped(PacketIndex index, std::optional<EpochId> epoch = {}) const;
   size_t count_runs() const { return counts_->runs[0] + counts_->runs[1]; }
   size_t count_accepted_epochs() const { return counts_->accepted_epochs; }
 

@@ -51,7 +51,6 @@ def test_a_merge_with_a_short_delay_repairs_a_restarted_stream(network):
     assert list(map(int, recording.replay_bytes().split())) == list(range(600))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="subscribers report source_silent")
 def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     recording = start_publisher(network, "--input", f"rist://@{network.host}:7000")
     start_rist_encoder(recording, f"rist://{network.host}:7000")

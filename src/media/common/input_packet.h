@@ -34,7 +34,9 @@ struct InputPacket {
   bool is_keyframe = false;
   SourceId source;
   uint32_t lost_count = 0;  // The sender's packets directly before this one that never arrived, if the protocol tells.
-  std::optional<RtpHeader> rtp;   // From an rtp:// input.
+  std::optional<RtpHeader> rtp;  // From an rtp:// input.
+  // The RTP sequence numbers since the previous packet that FEC or another payload type has used. They are not lost.
+  std::vector<uint16_t> parity_sequences;
   bool follows_overflow = false;  // The kernel dropped datagrams before this one, because the socket's queue was full.
   // KeyframeMarker sets these two.
   bool starts_picture = false;

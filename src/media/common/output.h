@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "core/base/bytes.h"
@@ -17,6 +18,11 @@ struct DropBounds {
   uint64_t possible_count = 0;  // Further ones, which a decoder has either got late or given up.
 
   bool operator==(const DropBounds&) const = default;
+};
+
+enum class RtpDiscontinuity : uint8_t {
+  kStepBack,    // The sequence numbers have stepped back, and equal those of every other subscriber.
+  kRenumbered,  // They continue, and for now differ from those of a subscriber that starts later.
 };
 
 class Output {
@@ -35,6 +41,8 @@ class Output {
   virtual Result<size_t> write_continuation(Instant now, Instant deadline, std::span<const Bytes> payloads) {
     return write(now, deadline, payloads);
   }
+  // Of the writes since the previous call.
+  virtual std::optional<RtpDiscontinuity> take_rtp_discontinuity() { return std::nullopt; }
   // Packets that were taken, and then given up for one of the receivers.
   virtual uint64_t get_dropped_count() const { return 0; }
   // get_dropped_count is an estimate between certain_count and the sum of both.

@@ -12,6 +12,9 @@ namespace feedrelay {
 
 class ReleaseStamper {
  public:
+  // After a stall, the library may release packets from before its loss for up to `max_backlog_time`.
+  explicit ReleaseStamper(Duration max_backlog_time = {}) : max_backlog_time_(max_backlog_time) {}
+
   // Call it at least every 50 ms.
   void note_progress(Instant now) {
     if (progress_time_ != kLongAgo && now - progress_time_ > kMinStallTime) {
@@ -36,10 +39,10 @@ class ReleaseStamper {
   }
 
  private:
-  // True if the packet after the last one was due during a stall.
+  // True if the packet after the last one was due during a stall, or the last one may be of that stall's backlog.
   bool precedes_stall() const {
-    return precedes_earlier_stall_ ||
-           (arrival_time_ + kMaxFrameInterval > stall_start_time_ && arrival_time_ < stall_end_time_);
+    return precedes_earlier_stall_ || (arrival_time_ + kMaxFrameInterval > stall_start_time_ &&
+                                       arrival_time_ < stall_end_time_ + max_backlog_time_);
   }
 
   static constexpr Duration kMinStallTime = 100ms;
@@ -49,6 +52,7 @@ class ReleaseStamper {
   // A packet that the link has delayed is not dated back further, which would spend the network's delay.
   static constexpr Duration kMaxAge = 10ms;
 
+  Duration max_backlog_time_;
   Instant progress_time_ = kLongAgo;
   Instant stall_start_time_ = kLongAgo;
   Instant stall_end_time_ = kLongAgo;

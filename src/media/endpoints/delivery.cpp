@@ -144,6 +144,7 @@ void Delivery::write_packets(Instant now) {
   if (queue_.empty()) return;
   const Instant deadline = queue_.front().deadline;
   const Result<size_t> count = write_queue(now);
+  report_rtp_discontinuity();
   if (!count) result_ = tl::unexpected(count.error());
   const bool is_blocked = count.value_or(0) < queue_.size() && read_clock_() < deadline;
   if (is_blocked) mark_queue_blocked();
@@ -271,6 +272,17 @@ void Delivery::report_gap(Instant now, const Gap& gap) {
   next_warning_time_ = now + kWarningInterval;
   spdlog::warn("{}packets {} to {} missed their slots, because {}; {} in total", log_prefix_, gap.range.begin,
                gap.range.end - 1, explanation, counters_.gap_packets);
+}
+
+void Delivery::report_rtp_discontinuity() {
+  const std::optional<RtpDiscontinuity> discontinuity = output_.take_rtp_discontinuity();
+  if (!discontinuity) return;
+  const bool is_step_back = discontinuity == RtpDiscontinuity::kStepBack;
+  spdlog::warn("{}{}", log_prefix_,
+               is_step_back ? "the RTP sequence numbers have stepped back; restart a decoder that discards the packets"
+                            : "the new epoch repeats RTP sequence numbers, so this output renumbers its packets until "
+                              "the publisher skips them");
+  events_.write_event("rtp_discontinuity", {{"reason", is_step_back ? "step_back" : "renumbered"}});
 }
 
 void Delivery::write_record(bool is_final) {

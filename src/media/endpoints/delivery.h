@@ -87,6 +87,7 @@ class Delivery final : public ReleaseListener {
   void remove_first_packet();
   void report_pending_gap(Instant now);
   void report_gap(Instant now, const Gap& gap);
+  void report_rtp_discontinuity();
   void write_record(bool is_final);
 
   Output& output_;

@@ -62,7 +62,10 @@ struct TunnelRouter {
 class RistInput final : public Input {
  public:
   RistInput(const RistOptions& options, const Url& url, EventLoop& loop, InputListener& listener)
-      : options_(options), remote_(url.host, url.port), poster_(loop, listener) {}
+      : options_(options),
+        remote_(url.host, url.port),
+        poster_(loop, listener),
+        stamper_(2 * options.get_receive_delay()) {}
 
   Result<> start_receiving() {
     return (options_.is_listener ? start_listening() : start_call()).map([this] {

@@ -24,16 +24,17 @@ void ignore_rtcp_options(Url& url) {
 // Runs an RtpPayloadFilter between a UDP input and its listener.
 class PayloadFilterInput final : public Input, public InputListener {
  public:
-  static Result<std::unique_ptr<Input>> open(Url& url, EventLoop& loop, InputListener& listener) {
-    auto result = std::make_unique<PayloadFilterInput>(loop, listener);
+  static Result<std::unique_ptr<Input>> open(Url& url, EventLoop& loop, InputListener& listener,
+                                             RtpPayloadFilter filter) {
+    auto result = std::make_unique<PayloadFilterInput>(loop, listener, std::move(filter));
     return open_udp_input(url, loop, *result).map([&](std::unique_ptr<Input> input) -> std::unique_ptr<Input> {
       result->udp_input_ = std::move(input);
       return std::move(result);
     });
   }
 
-  PayloadFilterInput(EventLoop& loop, InputListener& listener)
-      : listener_(listener), timer_(loop, [this](Instant now) {
+  PayloadFilterInput(EventLoop& loop, InputListener& listener, RtpPayloadFilter filter)
+      : listener_(listener), filter_(std::move(filter)), timer_(loop, [this](Instant now) {
           InputPackets media;
           filter_.select_payload_type(now, media);
           return deliver_media(now, std::move(media));
@@ -78,8 +79,13 @@ class RtpInput final : public Input, public InputListener {
         }) {}
 
   Result<> open_socket(Url& url, EventLoop& loop) {
+    const RtpPayloadFilter filter([this](const InputPacket& datagram) {
+      if (const std::optional<RtpPacket> packet = RtpPacket::parse(datagram.payload))
+        buffer_.add_parity(datagram.arrival_time, *packet);
+    });
     return SingleSourceInput::open(
-               loop, *this, [&](InputListener& selector) { return PayloadFilterInput::open(url, loop, selector); },
+               loop, *this,
+               [&](InputListener& selector) { return PayloadFilterInput::open(url, loop, selector, filter); },
                [this](Instant now, InputPacket& datagram) { return identify_source(now, datagram); })
         .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }
@@ -144,6 +150,7 @@ class RtpOutput final : public Output {
   bool is_connected(Instant now) override { return udp_output_->is_connected(now); }
   void describe_payloads(std::span<const PacketHeader> headers) override { headers_ = headers; }
   void describe_gap(uint64_t packet_count) override { numbering_.skip_packets(packet_count); }
+  std::optional<RtpDiscontinuity> take_rtp_discontinuity() override { return numbering_.take_discontinuity(); }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
     const std::span<const PacketHeader> headers = std::exchange(headers_, {});

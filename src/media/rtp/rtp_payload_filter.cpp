@@ -90,6 +90,7 @@ void RtpPayloadFilter::pass_media(uint8_t type, InputPacket datagram, InputPacke
 }
 
 void RtpPayloadFilter::discard_datagram(uint8_t type, const InputPacket& datagram) {
+  if (on_discard_) on_discard_(datagram);
   ++discard_count_;
   discarded_type_ = type;
   follows_overflow_ |= datagram.follows_overflow;

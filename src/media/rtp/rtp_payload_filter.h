@@ -4,6 +4,7 @@
 // Its type becomes the media's if the input has had none for kTakeoverTimeout while packets of that type kept coming.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,11 @@ namespace feedrelay {
 
 class RtpPayloadFilter {
  public:
+  // Gets each discarded datagram, before the media that follows it is passed on.
+  using DiscardCallback = std::function<void(const InputPacket& datagram)>;
+
+  explicit RtpPayloadFilter(DiscardCallback on_discard = {}) : on_discard_(std::move(on_discard)) {}
+
   // Both append the media to `output`, and whatever is not RTP. Arrival times never decrease.
   void add_datagram(InputPacket datagram, InputPackets& output);
   void select_payload_type(Instant now, InputPackets& output);
@@ -32,6 +38,7 @@ class RtpPayloadFilter {
   void discard_datagram(uint8_t type, const InputPacket& datagram);
   void discard_waiting_datagrams();
 
+  DiscardCallback on_discard_;
   std::optional<uint8_t> media_type_;
   Instant media_time_ = kLongAgo;  // Of the last packet of media_type_.
   std::vector<WaitingDatagram> waiting_datagrams_;

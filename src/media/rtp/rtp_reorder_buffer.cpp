@@ -98,6 +98,30 @@ void RtpReorderBuffer::expire_holes(Instant now, InputPackets& output) {
   }
 }
 
+void RtpReorderBuffer::add_parity(Instant arrival_time, const RtpPacket& packet) {
+  parities_.resize(history_.size());
+  parities_[packet.sequence] = {arrival_time, packet.source_id};
+  const HistoryEntry& media = history_[packet.sequence];
+  if (packet.source_id == source_id_ && media.fingerprint && media.time + kHistoryTime > arrival_time)
+    independent_source_id_ = source_id_;
+}
+
+bool RtpReorderBuffer::has_parity(uint16_t sequence, Instant earliest_time) const {
+  return parities_[sequence].source_id == source_id_ && parities_[sequence].arrival_time > earliest_time;
+}
+
+// Of the hole before the media packet `end`.
+std::vector<uint16_t> RtpReorderBuffer::list_parity_sequences(int64_t end, Instant arrival_time) {
+  std::vector<uint16_t> sequences;
+  if (parities_.empty()) return sequences;
+  if (has_parity(static_cast<uint16_t>(end), arrival_time - kHistoryTime)) independent_source_id_ = source_id_;
+  for (int64_t sequence = next_sequence_; sequence < end && independent_source_id_ != source_id_; ++sequence) {
+    if (has_parity(static_cast<uint16_t>(sequence), release_time_ - kHistoryTime))
+      sequences.push_back(static_cast<uint16_t>(sequence));
+  }
+  return sequences;
+}
+
 Instant RtpReorderBuffer::get_deadline() const {
   if (start_deadline_) return *start_deadline_;
   return std::min(get_hole_deadline(),
@@ -166,9 +190,11 @@ Instant RtpReorderBuffer::get_hole_deadline() const {
 void RtpReorderBuffer::release_first_packet(InputPackets& output) {
   auto node = waiting_packets_.extract(waiting_packets_.begin());
   InputPacket& packet = node.mapped().packet;
+  packet.parity_sequences = list_parity_sequences(node.key(), packet.arrival_time);
   release_time_ = packet.arrival_time = std::max(release_time_, packet.arrival_time);
   packet.lost_count = std::max(static_cast<uint32_t>(node.key() - next_sequence_),
                                outage_estimator_.add_packet(release_time_, packet.rtp.value_or(RtpHeader{})));
+  packet.lost_count -= static_cast<uint32_t>(packet.parity_sequences.size());
   lost_count_ += packet.lost_count;
   for (; next_sequence_ < node.key(); ++next_sequence_)
     history_[static_cast<uint16_t>(next_sequence_)] = {release_time_};

@@ -40,6 +40,9 @@ class RtpReorderBuffer {
   void add_packet(Instant arrival_time, const RtpPacket& packet, InputPackets& output);
   void expire_holes(Instant now, InputPackets& output);
 
+  // `packet` is FEC or of another payload type. If it shares the media's sequence numbers, its own is no loss.
+  void add_parity(Instant arrival_time, const RtpPacket& packet);
+
   Instant get_deadline() const;
   // The timeout while packets wait, and otherwise 0.
   Duration get_hold_time() const { return get_deadline() != kNever ? timeout_ : Duration{}; }
@@ -59,6 +62,13 @@ class RtpReorderBuffer {
     std::optional<size_t> fingerprint;  // Nothing for a sequence number that was skipped.
   };
 
+  struct Parity {
+    Instant arrival_time = kLongAgo;
+    uint32_t source_id = 0;
+  };
+
+  bool has_parity(uint16_t sequence, Instant earliest_time) const;
+  std::vector<uint16_t> list_parity_sequences(int64_t end, Instant arrival_time);
   int64_t get_distance(uint16_t sequence) const;
   const HistoryEntry* find_recent_history(const Entry& entry) const;
   void add_to_current_run(Entry entry, InputPackets& output);
@@ -76,6 +86,8 @@ class RtpReorderBuffer {
   std::map<int64_t, Entry> waiting_packets_;
   std::vector<Entry> next_run_;        // Packets that do not continue the sequence, in the order of arrival.
   std::vector<HistoryEntry> history_;  // By sequence number.
+  std::vector<Parity> parities_;       // By sequence number. Empty until the first one.
+  std::optional<uint32_t> independent_source_id_;  // Its parity and its media have used the same number.
   Instant release_time_ = kLongAgo;
   OutageEstimator outage_estimator_;
   uint64_t lost_count_ = 0;

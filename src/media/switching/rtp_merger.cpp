@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <set>
 
 #include "media/rtp/rtp_reorder_buffer.h"
 
@@ -64,7 +65,8 @@ Instant RtpMerger::merge_packets(Instant now, Duration timeout, Duration max_lag
     if (!best_index) return kNever;
     const Leg& leg = legs_[*best_index];
     // Each leg is in order, so a hole that both have passed is final.
-    const bool is_next = (get_distance(leg) == 0 && leg.offset) || !legs_[1 - *best_index].entries.empty();
+    const bool is_next =
+        (get_distance(leg) == count_parity(leg) && leg.offset) || !legs_[1 - *best_index].entries.empty();
     const Instant deadline = is_next ? leg.get_first_time() : get_hole_deadline(*best_index, timeout, max_lag);
     if (deadline > now && timeout > 0s) return deadline;
     release_first_packet(now, *best_index);
@@ -137,6 +139,19 @@ uint32_t RtpMerger::get_distance(const Leg& leg) const {
          (header.source_id == next_->source_id ? 0 : 1 << 16);
 }
 
+uint32_t RtpMerger::count_parity(const Leg& leg) const {
+  const uint32_t distance = get_distance(leg);
+  if (distance == 0 || distance > kMaxRtpDropout) return 0;
+  std::set<uint16_t> sequences;
+  for (const Leg& source : legs_) {
+    if (source.entries.empty() || source.get_first_header().source_id != next_->source_id) continue;
+    for (const uint16_t sequence : source.entries.front().packet.parity_sequences) {
+      if (static_cast<uint16_t>(sequence - next_->sequence) < distance) sequences.insert(sequence);
+    }
+  }
+  return static_cast<uint32_t>(sequences.size());
+}
+
 // The skew is between the legs, so `timeout` runs from when this leg delivered, which can be after the output's time
 // for the packet. The output lags by `max_lag` at most. A leg that carries another stream never times out while the
 // output advances.
@@ -161,6 +176,7 @@ void RtpMerger::release_first_packet(Instant now, size_t leg_index) {
     leg.offset = 0s;
   }
   const uint32_t distance = get_distance(leg);
+  const uint32_t parity_count = count_parity(leg);
   // The packet precedes the one that waits on the other leg, whatever the jitter of its own.
   const bool has_successor = !other.entries.empty() && other.offset && get_distance(other) - distance <= kMaxRtpDropout;
   const Instant time = std::min({leg.get_first_time(), has_successor ? other.get_first_time() : kNever, now});
@@ -175,7 +191,7 @@ void RtpMerger::release_first_packet(Instant now, size_t leg_index) {
   history_[next_->sequence++] = {entry.packet.arrival_time, entry.fingerprint, leg_index};
   output_time_ = entry.packet.arrival_time = std::max(output_time_, time);
   entry.packet.lost_count =
-      std::max(entry.packet.lost_count, outage_estimator_.add_packet(output_time_, *entry.packet.rtp));
+      std::max(entry.packet.lost_count, outage_estimator_.add_packet(output_time_, *entry.packet.rtp)) - parity_count;
   marker_.add_packet(std::move(entry.packet));
 }
 

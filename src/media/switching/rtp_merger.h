@@ -66,6 +66,8 @@ class RtpMerger final : public InputCombiner {
   void measure_offset(size_t leg_index, const Entry& entry, const HistoryEntry& original);
   // How many packets lie between the output and the first packet of `leg`. Above 65,535 for another SSRC.
   uint32_t get_distance(const Leg& leg) const;
+  // How many of those numbers either leg knows as parity.
+  uint32_t count_parity(const Leg& leg) const;
   Instant get_hole_deadline(size_t leg_index, Duration timeout, Duration max_lag) const;
   void release_first_packet(Instant now, size_t leg_index);
 

@@ -60,11 +60,12 @@ class SourceEpoch {
   static constexpr Duration kInputDrainTime = 100ms;
 
   // A heartbeat claims that no further input has arrived before it. After a stall of the process, some may be unread.
-  // An input whose buffer has run empty in the stall may hold those packets for its whole delay.
+  // An input whose buffer has run empty in the stall may hold those packets for its whole delay, and librist holds
+  // those behind a loss for twice as long.
   Instant update_heartbeat_time(Instant now, const std::function<Duration()>& get_input_delay) {
     if (now - kMinStallDuration > update_time_) {
       const Duration input_delay = get_input_delay ? get_input_delay() : Duration{};
-      drain_time_ = now + kInputDrainTime + (now - input_delay > update_time_ ? input_delay : Duration{});
+      drain_time_ = now + kInputDrainTime + (now - input_delay > update_time_ ? 2 * input_delay : Duration{});
     }
     update_time_ = now;
     heartbeat_time_ = now < drain_time_ ? std::max(heartbeat_time_, last_arrival_time_) : now;

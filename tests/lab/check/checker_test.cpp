@@ -200,6 +200,19 @@ TEST(CheckerTest, RequiresAnEpochChangeInPlaceOfADeadPublishersTail) {
   }
 }
 
+TEST(CheckerTest, AnEpochChangeStandsForADeadPublishersTailIfTheSubscriptionLeavesBeforeTheNextPacket) {
+  for (const bool is_excused : {true, false}) {
+    TestSubscription test(
+        R"({at_s = 10, action = "kill", target = "publisher:0", duration_s = 2, gaps_allowed = true})");
+    test.accept();
+    test.release_packets(0, test.find_index(is_excused ? 9900ms : 7s));
+    test.subscription.on_signal_changed(10s, false);
+    test.subscription.on_epoch_changed(14s);
+    const Report report = test.finish(14100ms);
+    is_excused ? expect_pass(report) : expect_failure(report, "neither released nor reported");
+  }
+}
+
 TEST(CheckerTest, RequiresAnAnswerWithinTwoSecondsAndAQueueToResolve) {
   TestSubscription unanswered;
   const Report report = unanswered.finish();

@@ -25,7 +25,7 @@ class StandbyFeed {
 
   // Publisher `position` stamps the encoder's output from `begin` to `end` as `epoch`.
   void publish_epoch(size_t position, EpochId epoch, Duration begin, Duration end) {
-    Sequence sequence = plan_.feeds[0].start_sequence;
+    Sequence& sequence = next_sequences_.try_emplace(epoch, plan_.feeds[0].start_sequence).first->second;
     for (PacketIndex index = find_index(begin); index < find_index(end); ++index) {
       const PublishedPacket& packet = record_.get_feed(0).get_packets()[index];
       headers_[index] = {epoch, sequence++, WallTime{1000s + packet.time}, packet.is_keyframe};
@@ -77,6 +77,7 @@ class StandbyFeed {
   Checker checker_;
   MediaKey key_ = MediaKey::generate();
   std::map<PacketIndex, PacketHeader> headers_;
+  std::map<EpochId, Sequence> next_sequences_;
 
  public:
   SubscriptionChecker subscription;
@@ -99,6 +100,20 @@ TEST(StandbyCheckTest, AnEpochChangeDoesNotReportPacketsOfTheNewEpoch) {
   StandbyFeed feed(kBlackout);
   feed.play_blackout(5500ms, true);
   expect_failure(feed.finish(), "neither released nor reported");
+}
+
+// The standby's recording has numbers for the dropout, but no gap of the epoch that airs can name them.
+TEST(StandbyCheckTest, ADropoutThatOnlyAnotherEpochHasIsMissedUnlessItIsExcused) {
+  for (const bool is_excused : {true, false}) {
+    StandbyFeed feed(
+        is_excused ? R"({at_s = 3, action = "kill", target = "ingest:*:*", duration_s = 2, gaps_allowed = true})" : "");
+    feed.publish_epoch(1, kSecondEpoch, 3s, 5s);
+    feed.publish_epoch(0, kFirstEpoch, 0s, 4s);
+    feed.publish_epoch(0, kFirstEpoch, 4100ms, kForever);
+    feed.release_packets(0s, 4s);
+    feed.release_packets(4100ms, kForever);
+    is_excused ? expect_pass(feed.finish()) : expect_failure(feed.finish(), "neither released nor reported");
+  }
 }
 
 TEST(StandbyCheckTest, FailsOnAnEpochChangeWithinOneEpoch) {

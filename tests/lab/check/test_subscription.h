@@ -63,8 +63,8 @@ class TestSubscription : public TestFeed {
       other.on_release(get_slot(index), std::array{packets[index].get()}, key);
   }
 
-  Report finish() {
-    subscription.finish(plan.get_end_time());
+  Report finish(std::optional<Duration> leave_time = {}) {
+    subscription.finish(leave_time.value_or(plan.get_end_time()));
     return make_report(plan, record, meter, {.totals = checker.get_totals()});
   }
 

@@ -42,6 +42,21 @@ TEST_F(ReleaseStamperTest, TakesAStallWhileTheEncoderIsOffForNoOverflow) {
   EXPECT_FALSE(stamp_packet(9000ms, 9000ms, true).follows_overflow);
 }
 
+TEST(ReleaseStamper, MarksALossBehindABacklogThatTheLibraryReleasesAfterTheStall) {
+  ReleaseStamper stamper(2s);
+  auto follows_overflow = [&, now = Instant{4s}](Duration time, bool is_discontinuous) mutable {
+    for (; now < Instant(time); now += 10ms) stamper.note_progress(now);
+    InputPacket packet;
+    stamper.stamp_packet(now, now, is_discontinuous, packet);
+    return packet.follows_overflow;
+  };
+  stamper.note_progress(Instant{1s});
+  EXPECT_FALSE(follows_overflow(5s, false));
+  EXPECT_TRUE(follows_overflow(6s, true));
+  EXPECT_FALSE(follows_overflow(7s, false));
+  EXPECT_FALSE(follows_overflow(8s, true));
+}
+
 TEST(ReleaseStamper, ASecondStallDoesNotHideTheLossOfTheFirst) {
   ReleaseStamper stamper;
   InputPacket packet;

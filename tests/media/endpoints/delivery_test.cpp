@@ -22,7 +22,11 @@ struct FakeOutput final : Output {
   std::vector<int> start_sequences;
   uint64_t dropped_count = 0;
   uint64_t possible_drop_count = 0;
+  std::optional<RtpDiscontinuity> discontinuity;
 
+  std::optional<RtpDiscontinuity> take_rtp_discontinuity() override {
+    return std::exchange(discontinuity, std::nullopt);
+  }
   bool is_connected(Instant /*now*/) override { return has_receiver; }
   uint64_t get_dropped_count() const override { return dropped_count; }
   DropBounds get_drop_bounds() const override { return {dropped_count, possible_drop_count}; }
@@ -78,6 +82,17 @@ class DeliveryTest : public testing::Test {
   Delivery delivery_{output_, events_, [this] { return output_.time; }};
   EventFields last_event_;
 };
+
+TEST_F(DeliveryTest, ReportsEachDiscontinuityOfTheRtpSequenceNumbersOnce) {
+  release_packet(0ms, 0);
+  output_.discontinuity = RtpDiscontinuity::kRenumbered;
+  release_packet(10ms, 1);
+  release_packet(20ms, 2);
+  output_.discontinuity = RtpDiscontinuity::kStepBack;
+  release_packet(30ms, 3);
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "rtp_discontinuity", "rtp_discontinuity", "delivery_record"));
+  EXPECT_THAT(file_.read_text(), testing::ContainsRegex("\"reason\":\"renumbered\".*\"reason\":\"step_back\""));
+}
 
 TEST_F(DeliveryTest, RetriesABriefBlockage) {
   output_.free_count = 0;

@@ -89,5 +89,21 @@ TEST(RtpInput, PassesTheMediaIfParityWithItsSsrcArrivesFirst) {
   EXPECT_EQ(recorder.discard_count, 5);
 }
 
+TEST(RtpInput, CountsOnlyMediaAsLostWhetherOrNotParitySharesItsSequenceNumbers) {
+  for (const bool shares_numbers : {true, false}) {
+    const uint16_t port = find_free_port();
+    InputRecorder recorder(fmt::format("rtp://127.0.0.1:{}", port));
+    const std::unique_ptr<Output> sender = open_test_output(fmt::format("udp://127.0.0.1:{}", port));
+    uint8_t sequence = 0;
+    for (uint8_t index = 0; index < 10; ++index) {
+      const Buffer media = build_rtp_packet(33, sequence++, build_pat());
+      if (index != 6) write_payloads(*sender, {media});
+      write_payloads(*sender, {build_rtp_packet(96, shares_numbers ? sequence++ : index, kSmpteParity)});
+    }
+    ASSERT_TRUE(recorder.wait_for_packets(9));
+    EXPECT_EQ(recorder.lost_count, 1) << shares_numbers;
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay

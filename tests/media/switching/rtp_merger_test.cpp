@@ -227,6 +227,29 @@ TEST_F(RtpMergerStallTest, AFurtherStallDoesNotPostponeTheHoleAgain) {
 
 EpochId make_epoch_with_base(uint16_t base) { return EpochId{uint64_t{base} << 48 | 1}; }
 
+TEST(RtpMerger, CountsNoLossForParityThatEitherLegHasReceived) {
+  RtpMerger merger;
+  const auto add_packet = [&](size_t leg, uint16_t sequence, std::vector<uint16_t> parity_sequences) {
+    merger.add_packet(kStartTime, leg,
+                      {.arrival_time = kStartTime,
+                       .payload = Buffer(8, static_cast<uint8_t>(sequence)),
+                       .rtp = RtpHeader{7, sequence},
+                       .parity_sequences = std::move(parity_sequences)});
+  };
+  // 1, 2 and 6 are parity, and both legs have lost 5.
+  add_packet(0, 0, {});
+  add_packet(0, 4, {1});
+  add_packet(0, 7, {6});
+  add_packet(1, 0, {});
+  add_packet(1, 3, {2});
+  add_packet(1, 7, {6});
+  InputPackets output;
+  merger.take_packets(kStartTime + 1s, kDelay, true, output);
+  std::vector<uint32_t> lost_counts;
+  for (const InputPacket& packet : output) lost_counts.push_back(packet.lost_count);
+  EXPECT_EQ(lost_counts, (std::vector<uint32_t>{0, 0, 0, 1}));
+}
+
 TEST(RtpNumbering, DoesNotDependOnWhereASubscriberStarts) {
   RtpNumbering first;
   EXPECT_EQ(first.assign_sequence({make_epoch_with_base(65'530), 3}), 65'533);
@@ -254,11 +277,27 @@ TEST(RtpNumbering, KeepsNumbersThatOnlyAGapHasUsed) {
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(521), 0}), 521);
 }
 
-TEST(RtpNumbering, NeverStepsBackWithinOneSource) {
+TEST(RtpNumbering, RenumbersAnEpochThatStepsBackWithinOneSource) {
   RtpNumbering numbering;
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(500), 20}), 520);
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 0}), 521);
   EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 1}), 522);
+  EXPECT_EQ(numbering.take_discontinuity(), RtpDiscontinuity::kRenumbered);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(523), 0}), 523);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(523), 1, WallTime{1h}}), 524);
+  EXPECT_EQ(numbering.take_discontinuity(), std::nullopt);
+}
+
+// The publisher has failed before it skipped the numbers, has drawn the same SSRC again, or has an outdated spool.
+TEST(RtpNumbering, AgreesWithALaterSubscriberAgainIfNoPublisherSkipsTheRepeatedNumbers) {
+  RtpNumbering numbering;
+  numbering.assign_sequence({make_epoch_with_base(500), 20, WallTime{1h}});
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(100), 0, WallTime{1h}}), 521);
+  EXPECT_EQ(numbering.assign_sequence({make_epoch_with_base(101), 0, WallTime{1h + kMaxRtpRenumberingTime}}), 522);
+  EXPECT_EQ(numbering.take_discontinuity(), RtpDiscontinuity::kRenumbered);
+  const PacketHeader header{make_epoch_with_base(101), 1, WallTime{1h + kMaxRtpRenumberingTime + 1ms}};
+  EXPECT_EQ(numbering.assign_sequence(header), RtpNumbering().assign_sequence(header));
+  EXPECT_EQ(numbering.take_discontinuity(), RtpDiscontinuity::kStepBack);
 }
 
 TEST(RtpNumbering, AgreesWithALaterSubscriberAfterAStepBack) {
@@ -267,6 +306,7 @@ TEST(RtpNumbering, AgreesWithALaterSubscriberAfterAStepBack) {
   RtpNumbering numbering;
   EXPECT_EQ(numbering.assign_sequence(previous), 520);
   EXPECT_EQ(numbering.assign_sequence(header), 100);
+  EXPECT_EQ(numbering.take_discontinuity(), RtpDiscontinuity::kStepBack);
   EXPECT_EQ(RtpNumbering().assign_sequence(header), 100);
   EXPECT_NE(get_rtp_source_id(7, header.epoch), get_rtp_source_id(7, previous.epoch));
 }

@@ -30,11 +30,11 @@ TEST(SourceEpoch, TheHeartbeatWaitsForAnInputThatBuffersAgainAfterAStall) {
     return feed.find_epoch(epoch.get_id())->get_info().heartbeat.time_since_epoch();
   };
   advance_heartbeat(10s);
-  for (Duration time = 13s; time <= 14s; time += 200ms) EXPECT_EQ(advance_heartbeat(time), 10s);
-  EXPECT_EQ(advance_heartbeat(14200ms), 14200ms);
-  // The input's buffer outlasts this stall.
-  advance_heartbeat(15s);
+  for (Duration time = 13s; time <= 15s; time += 200ms) EXPECT_EQ(advance_heartbeat(time), 10s);
   EXPECT_EQ(advance_heartbeat(15200ms), 15200ms);
+  // The input's buffer outlasts this stall.
+  advance_heartbeat(16s);
+  EXPECT_EQ(advance_heartbeat(16200ms), 16200ms);
 }
 
 }  // namespace
