@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxQueuedCount = 16384;
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kFinishTimeout = 2s;
+// A library that runs has sent a packet this long after it has taken it.
+constexpr Duration kHandoverTime = 10ms;
 
 // Returns how many of `decoders` it has removed.
 size_t intersect_decoders(std::vector<DecoderId>& decoders, const std::vector<DecoderId>& others) {
@@ -59,6 +61,7 @@ Result<size_t> FanOutOutput::write_continuation(Instant /*now*/, Instant deadlin
 DropBounds FanOutOutput::get_drop_bounds() const {
   DropBounds bounds = transport_->get_drop_bounds();
   bounds.certain_count += skipped_count_;
+  bounds.possible_count += possibly_late_count_;
   return bounds;
 }
 
@@ -73,26 +76,44 @@ Result<> FanOutOutput::finish() {
 }
 
 void FanOutOutput::send_batches(const std::stop_token& stop) {
+  const std::optional<Duration> max_send_delay = transport_->get_max_send_delay();
+  const auto has_batches = [this] { return !batches_.empty(); };
   std::deque<Batch> batches;
   for (uint64_t sequence = 0; !stop.stop_requested(); batches.clear()) {
     {
       std::unique_lock lock(mutex_);
-      has_batches_.wait(lock, stop, [this] { return !batches_.empty(); });
+      if (handovers_.empty()) {
+        has_batches_.wait(lock, stop, has_batches);
+      } else {
+        has_batches_.wait_for(lock, stop, kHandoverTime, has_batches);
+      }
       batches.swap(batches_);
     }
+    settle_handovers(read_monotonic_clock());
     for (const Batch& batch : batches) {
+      uint64_t sent_count = 0;
       for (const Buffer& payload : batch.payloads) {
         if (stop.stop_requested()) return;
-        send_to_decoders(stop, batch.decoders, {payload, sequence++, batch.release_time, batch.deadline});
+        sent_count += send_to_decoders(stop, batch.decoders, {payload, sequence++, batch.release_time, batch.deadline});
         --queued_count_;
       }
+      if (max_send_delay && batch.deadline != kNever)
+        handovers_.push_back({read_monotonic_clock(), batch.deadline + *max_send_delay, sent_count});
     }
   }
 }
 
-// While no decoder takes `payload` and a send buffer is full, it is offered again until its deadline.
-void FanOutOutput::send_to_decoders(const std::stop_token& stop, std::span<const DecoderId> decoders,
-                                    const DecoderTransport::Payload& payload) {
+// A stall of the process also stops the library's thread, which sends its queue afterwards, however late that is.
+void FanOutOutput::settle_handovers(Instant now) {
+  for (; !handovers_.empty() && now >= handovers_.front().time + kHandoverTime; handovers_.pop_front()) {
+    if (now > handovers_.front().late_time) possibly_late_count_ += handovers_.front().packet_count;
+  }
+}
+
+// While no decoder takes `payload` and a send buffer is full, it is offered again until its deadline. Returns how many
+// decoders have taken it.
+size_t FanOutOutput::send_to_decoders(const std::stop_token& stop, std::span<const DecoderId> decoders,
+                                      const DecoderTransport::Payload& payload) {
   using enum DecoderTransport::SendResult;
   for (;; std::this_thread::sleep_for(kRetryInterval)) {
     size_t sent_count = 0;
@@ -107,7 +128,7 @@ void FanOutOutput::send_to_decoders(const std::stop_token& stop, std::span<const
     if (sent_count == 0 && full_count > 0 && read_monotonic_clock() < payload.deadline && !stop.stop_requested())
       continue;
     skipped_count_ += full_count + expired_count;
-    return;
+    return sent_count;
   }
 }
 

@@ -45,6 +45,9 @@ class DecoderTransport {
   // See Output::has_possible_drop.
   virtual bool has_possible_drop() const { return false; }
 
+  // How long after its deadline a packet may leave the library and still be on time at the decoder. Nothing if the
+  // transport counts late packets by itself.
+  virtual std::optional<Duration> get_max_send_delay() const { return std::nullopt; }
   virtual SendResult send_payload(DecoderId decoder, const Payload& payload) = 0;
   // Waits, for a bounded time, until the library has sent what it has taken. Returns the decoders that are not
   // known to have left before the last packet.
@@ -74,16 +77,26 @@ class FanOutOutput final : public Output {
     Instant deadline;
   };
 
+  // Packets that the library has taken, and may not have sent yet.
+  struct Handover {
+    Instant time;
+    Instant late_time;
+    uint64_t packet_count = 0;  // Over all decoders.
+  };
+
   void send_batches(const std::stop_token& stop);
-  void send_to_decoders(const std::stop_token& stop, std::span<const DecoderId> decoders,
-                        const DecoderTransport::Payload& payload);
+  size_t send_to_decoders(const std::stop_token& stop, std::span<const DecoderId> decoders,
+                          const DecoderTransport::Payload& payload);
+  void settle_handovers(Instant now);
 
   const std::unique_ptr<DecoderTransport> transport_;
   std::vector<DecoderId> started_decoders_;
   std::optional<std::vector<DecoderId>> continuous_decoders_;  // Those of every batch so far.
   std::atomic<size_t> queued_count_ = 0;                       // Payloads in batches_ or in a call of the transport.
   std::atomic<uint64_t> skipped_count_ = 0;
-  std::mutex mutex_;  // Is never held during a call of the transport.
+  std::atomic<uint64_t> possibly_late_count_ = 0;
+  std::deque<Handover> handovers_;  // Belongs to thread_.
+  std::mutex mutex_;                // Is never held during a call of the transport.
   std::condition_variable_any has_batches_;
   std::deque<Batch> batches_;
   std::jthread thread_;

@@ -46,12 +46,13 @@ class RistTransport final : public DecoderTransport {
     return decoders;
   }
 
+  std::optional<Duration> get_max_send_delay() const override { return get_buffer_time(); }
+
   SendResult send_payload(DecoderId decoder, const Payload& payload) override {
     const std::shared_ptr<RistSender> sender = find_sender(decoder);
     if (!sender) return SendResult::kDisconnected;
     const Instant now = read_monotonic_clock();
-    if (now - std::chrono::milliseconds(options_.peer.recovery_length_max) > payload.deadline)
-      return SendResult::kExpired;
+    if (now - get_buffer_time() > payload.deadline) return SendResult::kExpired;
     // A librist receiver of the simple profile discards a sender's first datagram. Any other discards the copy.
     if (options_.profile == RIST_PROFILE_SIMPLE && !has_sent_)
       sender->send_payload(payload.sequence, payload.release_time, payload.bytes);
@@ -83,6 +84,8 @@ class RistTransport final : public DecoderTransport {
     uint64_t sequence = 0;
     Instant release_time;
   };
+
+  Duration get_buffer_time() const { return std::chrono::milliseconds(options_.peer.recovery_length_max); }
 
   // A receiver notices a loss only by a later packet.
   void repeat_last_packet() const {

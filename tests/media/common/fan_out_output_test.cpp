@@ -19,6 +19,7 @@ class BlockingTransport final : public DecoderTransport {
     last_release_time = payload.release_time;
     return result;
   }
+  std::optional<Duration> get_max_send_delay() const override { return 1h; }
   std::vector<DecoderId> finish() override { return list_decoders(); }
 
   std::promise<void> unblock;
@@ -47,6 +48,7 @@ TEST_F(FanOutOutputTest, AWriteReturnsWhileTheLibraryBlocksAndKeepsItsReleaseTim
   EXPECT_EQ(transport_.payloads, payloads);
   EXPECT_LT(transport_.last_release_time, unblock_time);
   EXPECT_EQ(output_.get_dropped_count(), 0);
+  EXPECT_EQ(output_.get_drop_bounds(), DropBounds{});
 }
 
 TEST_F(FanOutOutputTest, RefusesWritesWhenItsQueueIsFullAndCountsWhatExpiresThere) {

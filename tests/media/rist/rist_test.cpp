@@ -339,6 +339,26 @@ TEST_F(RistTest, AListeningOutputKeepsItsDecoderOverItsOwnStall) {
   expect_connection_after_stall(get_listener_url(""), get_caller_url("buffer=100"));
 }
 
+TEST_F(RistTest, AnOutputCountsWhatTheLibraryMayHaveSentLateAfterAStall) {
+  const std::unique_ptr<Output> output = open_test_output(get_caller_url("profile=simple&buffer=100"));
+  const auto count_drops = [&] { return output->get_drop_bounds().possible_count; };
+  std::atomic<uint64_t> written_count = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      const Instant now = read_monotonic_clock();
+      written_count += output->write(now, now + 20ms, std::array{Bytes(kFirstPayload)}).value();
+    }
+  });
+  // On a loaded host, a stall may begin while the library has no packet.
+  for (int trial = 0; trial < 20 && count_drops() == 0; ++trial) {
+    stall_process(200ms);
+    std::this_thread::sleep_for(20ms);
+  }
+  writer = {};
+  EXPECT_GE(count_drops(), 1);
+  EXPECT_LE(count_drops(), written_count);
+}
+
 TEST_F(RistTest, AnOutputNoticesAtItsEndWhetherItsDecoderIsAlive) {
   for (const bool is_alive : {true, false}) {
     InputRecorder recorder(get_listener_url("buffer=100"));
