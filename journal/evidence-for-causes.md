@@ -38,6 +38,8 @@ The old rules were moved, so both programs read one file of 14,203 random legacy
 - The new `unknown` showed why a slow access link had been billed to the network: a stall of the host interrupted the `last_mile` span, and the
   next one began with the default cause. It was 0.9 s of 34 s. The cause now outlasts such a stall.
 - The third lab run cut both holders of one edge, and their gaps were billed to that edge. Failed links to two edges now outweigh that while another edge of the region serves its subscribers.
+- That rule still billed the network when most holders of a region shared a failing carrier. Many failing links are no fact about the edge, so without lost heartbeats
+  they are now `unknown`, with the event `shared_loss`. The cost: an edge that loses packets only towards its subscribers is not named either.
 - The independent check (model-run) found three faults of this change. A killed subscriber's stored spans counted as its final report, which erased its
   downtime; they now only shorten the silence. A new cause within a second of another gap began at the first release after that gap, which billed
   released packets at a feed's end to the network. And `provisional` was false while a silent subscriber could still report.

@@ -26,7 +26,7 @@ It gets no more packets. If it can also capture another subscriber's link, its l
 
 ## A grant without a region or venue
 
-Only release 0.1.0 issued these. Its `--region` chose the profile's contacts, which are not signed, so no node can learn a region that the holder could not change. The certificate
+Only release 0.1.0 issued these. Its `--region` chose the profile's contacts, which are not signed, so no node can learn a region that the holder could not change. Its record in `grants/` has no region either. The certificate
 grants every region, and nodes enforce exactly what the authority has signed. Refusing it would break the promise that those profiles keep working. `feedrelay grant` cannot issue
 one today, and the operator narrows an old one by revoking it and issuing another. `grants` and `check --profile` flag such a grant.
 

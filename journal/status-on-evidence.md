@@ -25,3 +25,10 @@ a gateway is merely slow. IDs cost 5 bytes each per refresh, about 70 kB in the 
 **Cost.** A path's fault shows about 2 s later. A cut between the only two regions shows its paths as `unknown`, because it looks like the other region's death.
 
 **Tests.** `RegionStatusTest`, `DeliveryViewTest`, `TelemetryTest`, `tests/e2e/test_dashboard.py`.
+
+## After a region's restart
+
+A restarted gateway's first message ended its region's outage, while its subscribers' records were still those from before it. For about 1 s the view said `at_risk`,
+or `last_mile` if their reports came before the edges' events. Each `ChangeReply` now says whether its region's records are stale, and the view is `unknown` until they are not.
+Treating all old records as silent after an outage was rejected: after a short cut, a healthy subscription's record is not renewed for up to a minute.
+The first version ended the staleness 3 s after the start, and was 0.3 s early, because a copied subscription's timeout starts with the copy. **Test:** `RegionRestartTest`.

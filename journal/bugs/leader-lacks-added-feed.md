@@ -16,3 +16,4 @@ It cannot hear the ingests of an added venue.
 This fix caused [another bug](removed-feed-reported-lost.md).
 
 **Later.** A recorded removal now tells the two cases apart, so that gateway shows the feed and records its subscribers. That test passes, as does `ALeaderRecordsTheSilentSubscriberOfAFeedThatItLacks`.
+A gateway whose ingests differ from its leader's now tells it their venues and feeds, and the leader accepts their relayed inputs (`AddedVenueTest`).

@@ -25,3 +25,4 @@ offers no end. Their replacements demand that the standby's input prevents the e
 A standby that reaches only the archives and has input after the active publisher's end continues the feed, as a connected one would. If it is then killed, the feed stays `publisher_lost`.
 
 **Later.** Gateways now record standbys too. While one that had input is not heard, the time after the other's end is unknown: `TheTimeAfterTheEndIsUnknownWhileAStandbyWithInputIsLost`. A replaced active publisher that is not heard raises no such doubt, or every takeover would.
+That exception was wrong, since it may have input just as well. It now raises the doubt too, which shows only after the feed's end (`…WhileAReplacedPublisherWithInputIsLost`).

@@ -16,3 +16,5 @@ stricter than a comparison of periods. A damaged copy that adds old records also
 **Limit.** An outage that lies wholly within the damaged bytes leaves nothing to compare. `report` then finds the loss only if a region's activity continues after it.
 
 **Tests.** `AnArchiveThatMissedTheRecordsRepairsNoDamagedFile`, `AStaleCopyCompletesNoNewDisk…`.
+
+**Later.** [Activity files](../unarchived-records.md) remove that limit for the files of this release.

@@ -10,7 +10,8 @@ import time
 from datetime import datetime
 from pathlib import Path
 
-from live_feed import PACKET_BYTES
+import pytest
+from live_feed import PACKET_BYTES, Subscription
 from local_network import LocalNetwork, run_feedrelay, wait_until
 from test_billing import select_known_keys
 
@@ -179,6 +180,47 @@ def test_a_report_from_one_archive_has_the_running_totals_of_another_region(netw
     assert report["clients"][0]["released_bytes"] >= released_bytes - 25 * PACKET_BYTES
 
 
+@pytest.mark.parametrize("has_spools", [True, False])
+def test_gateways_that_restart_while_no_archive_runs_lose_no_record_silently(network, live_feed, has_spools):
+    network.start_nodes()
+    live_feed.start()
+    wait_for_complete_time(network)
+    archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    for name in archives:
+        network.stop_process(name, signal.SIGKILL)
+    brief = Subscription(network, "brief").start_subscriber()
+    brief.wait_for_packets(1500)
+    network.stop_process("brief")
+    wait_until(lambda: len(list(network.directory.glob("keys/gateway-*.delivery"))) == 2, "both gateways spool")
+    time.sleep(4)  # Exceeds the time until the edges are witnesses.
+    # An edge repeats a final report for ten minutes.
+    names = [name for name in network.get_nodes() if name not in archives and (has_spools or "gateway" in name)]
+    for name in names:
+        network.stop_process(name, signal.SIGKILL)
+    for directory in [] if has_spools else network.directory.glob("keys/*.delivery"):
+        shutil.rmtree(directory)
+    network.start_nodes(*names, *archives)
+    for name in archives:
+        wait_for_file_copy(network, name)
+    report = read_report(network, "--client", "brief", expected_status=0 if has_spools else 1)
+    assert ("records_lost" in {event["event"] for event in report["events"]}) != has_spools
+    if has_spools:
+        assert report["clients"][0]["released_bytes"] == brief.output_path.stat().st_size
+
+
+def test_the_totals_of_a_past_period_are_final_while_its_subscription_runs(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(250)
+    running = read_report(network)
+    assert running["clients"][0]["provisional"]
+    billed = read_report(network, "--to", running["to"])["clients"]
+    assert not billed[0]["provisional"] and billed[0]["released_bytes"] > 0
+    live_feed.wait_for_packets(500)
+    network.stop_process("subscriber")
+    assert read_report(network, "--to", running["to"])["clients"] == billed
+
+
 def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) -> None:
     _, directory = start_archive_with_sample(network)
     newest_path = max(directory.glob("*.records"))
@@ -215,9 +257,20 @@ def test_a_damaged_file_without_an_intact_copy_fails_reports_until_the_loss_is_a
 
 def test_archives_that_have_yet_to_copy_from_each_other_are_complete_together(network):
     archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    # Each has records, and an unfinished copy from the other. No gateway runs, so no copy makes progress.
+    for name in archives:
+        directory = network.directory / f"{name}.data" / "delivery"
+        network.start_nodes(name)
+        wait_until(lambda: (directory / "pending-copies").exists(), "the copy has started")
+        network.stop_process(name)
+        for path in SAMPLE_DIRECTORY.glob("*.records"):
+            shutil.copy(path, directory)
     network.start_nodes(*archives)
     wait_until(lambda: not any(network.fetch_admin_page(name, "/report") for name in archives), "both wait for a copy")
-    assert sorted(read_report(network, expected_status=1)["sources"]) == sorted(archives)
+    end_time = read_report(network, expected_status=1)["complete_until"]  # The records end before now.
+    assert sorted(read_report(network, "--to", end_time)["sources"]) == sorted(archives)
+    network.stop_process(archives[1])
+    read_report(network, "--to", end_time, expected_status=1)
 
 
 def test_an_unreadable_record_file_fails_the_report_and_not_the_archive(network):

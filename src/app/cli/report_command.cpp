@@ -49,7 +49,7 @@ Result<RecordQuery> parse_query(const ReportArguments& arguments, WallTime now) 
                           arguments.feed.value_or("")};
   if (query.from >= query.to)
     return make_error("--from {} is not before --to {}", format_utc_time(query.from), format_utc_time(query.to));
-  return RecordQuery{std::min(query.from, now), std::min(query.to, now), query.client, query.feed};
+  return RecordQuery{std::min(query.from, now), std::min(query.to, now), query.client, query.feed, to.has_value()};
 }
 
 std::string format_unix_seconds(std::chrono::sys_time<std::chrono::milliseconds> time) {
@@ -67,7 +67,8 @@ Result<std::string> fetch_records(const NodeConfig& node, const RecordQuery& que
                             {{"from", format_unix_seconds(floor<std::chrono::milliseconds>(query.from))},
                              {"to", format_unix_seconds(ceil<std::chrono::milliseconds>(query.to))},
                              {"client", query.client},
-                             {"feed", query.feed}},
+                             {"feed", query.feed},
+                             {"final", query.needs_final_totals ? "1" : "0"}},
                             kReadTimeout);
   });
 }
@@ -191,7 +192,7 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("--feed", arguments->feed, "Only this feed")->type_name("NAME");
   command.add_option("--from", arguments->from, "RFC 3339, Unix seconds or now-90s; by default the first record")
       ->type_name("TIME");
-  command.add_option("--to", arguments->to, "The same; by default now")->type_name("TIME");
+  command.add_option("--to", arguments->to, "The same; by default now, with provisional totals")->type_name("TIME");
   command.add_option("--format", arguments->format, "csv has one row for each rights-holder and feed")
       ->check(CLI::IsMember({"text", "csv", "json"}))
       ->capture_default_str();

@@ -31,6 +31,12 @@ constexpr Duration kLoadTimeout = 5s;
 // After its start, an archive reaches a running gateway within this time.
 constexpr Duration kConnectionTime = 2s;
 constexpr Duration kPollInterval = 50ms;
+// A span is spooled before its acknowledgement lets the subscriber forget it.
+constexpr Duration kSpoolWriteInterval = 500ms;
+// A request reaches every subscriber, and its closed span returns, within this time. Later ones stay provisional.
+constexpr Duration kSplitTimeout = 8s;
+// Gateways date a span differently, and have agreed on the earliest date after this time.
+constexpr Duration kSpanAgreementTime = 1500ms;
 
 std::string describe_pending_copy(const std::string& source) {
   return "delivery records have yet to be copied from " + source;
@@ -52,7 +58,7 @@ RecordService::RecordService(const std::string& node_name, std::shared_ptr<const
       start_time_(read_wall_clock()) {}
 
 void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
-                          const Credentials& credentials) {
+                          const std::filesystem::path& spool_directory, const Credentials& credentials) {
   const auto review = [this, &monitor](Instant now) {
     const NodeSample sample = monitor.get_sample();
     const bool has_stalled_feeds =
@@ -70,6 +76,12 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
     keeper_.set_loading(!directory.empty());
     keeper_.set_revocation_check(
         [credentials](const Identity& identity) { return credentials.get_revocations().is_denied(identity); });
+  }
+  if (role_ == Role::kGateway) {
+    RecordFiles spool(spool_directory);
+    restore_spool(spool);
+    writer_ = std::jthread(
+        [this, spool = std::move(spool)](const std::stop_token& stop) mutable { run_spool_writer(stop, spool); });
   }
   review_timer_.emplace(control_loop, review, kLongAgo);
   if (directory.empty()) return;
@@ -133,6 +145,20 @@ bool RecordService::awaits_records(const RecordQuery& query, WallTime now) {
   });
 }
 
+void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<std::mutex>& lock) {
+  const auto has_no_growing_span = [&] {
+    return std::ranges::none_of(keeper_.get_ledger().get_current_records(), [&](const auto& entry) {
+      return needs_split(*entry.second, query.to) && is_running(*entry.second, read_wall_clock()) &&
+             query.matches(*entry.second);
+    });
+  };
+  if (has_no_growing_span()) return;
+  keeper_.request_split(query.to, read_wall_clock());
+  const Instant deadline = read_monotonic_clock() + kSplitTimeout;
+  while (read_monotonic_clock() < deadline && !has_no_growing_span()) coverage_wakeup_.wait_for(lock, kPollInterval);
+  coverage_wakeup_.wait_for(lock, kSpanAgreementTime, [] { return false; });
+}
+
 // A period that has just ended is complete only once its last records have come from all regions.
 void RecordService::wait_for_records(const RecordQuery& query) {
   std::unique_lock lock(mutex_);
@@ -143,6 +169,7 @@ void RecordService::wait_for_records(const RecordQuery& query) {
   const Instant deadline = read_monotonic_clock() + CheckpointPublisher::kMaxRequestAge;
   while (read_monotonic_clock() < deadline && awaits_records(query, read_wall_clock()))
     coverage_wakeup_.wait_for(lock, kPollInterval);
+  if (query.needs_final_totals && !is_serving_backup_) wait_for_splits(query, lock);
 }
 
 // Call it before the records are read.
@@ -180,6 +207,34 @@ void RecordService::record_read_error(const RecordReader& reader) {
   if (!reader.get_damaged_file_name().empty()) damaged_file_name_ = reader.get_damaged_file_name();
   if (std::exchange(read_error_, error.message) != error.message)
     spdlog::error("delivery records are incomplete: {}", error.message);
+}
+
+void RecordService::restore_spool(const RecordFiles& spool) {
+  Ledger ledger;
+  RecordReader reader = spool.create_reader({});
+  merge_records(reader, ledger);
+  if (reader.get_error()) record_read_error(reader);
+  std::vector<Record> records = ledger.select_records({});
+  std::ranges::sort(records, {}, &Record::get_end);
+  const std::lock_guard lock(mutex_);
+  keeper_.get_archive_contact().restore_records(records, read_wall_clock());
+}
+
+void RecordService::run_spool_writer(const std::stop_token& stop, RecordFiles& spool) {
+  pthread_setname_np(pthread_self(), "records");
+  bool has_files = false;
+  std::unique_lock lock(mutex_);
+  do {
+    wakeup_.wait_for(lock, stop, kSpoolWriteInterval, [] { return false; });
+    const bool is_spooling = keeper_.get_archive_contact().is_spooling();
+    if (!std::exchange(has_files, is_spooling) && !is_spooling) continue;
+    const std::vector<Record> records = keeper_.get_archive_contact().take_unarchived_records();
+    lock.unlock();
+    const Result<> written = is_spooling ? spool.append_records(records) : Result<>{};
+    if (!is_spooling) spool.remove_files();
+    lock.lock();
+    disk_problem_ = written ? "" : "delivery records that no archive has are not spooled: " + written.error().message;
+  } while (!stop.stop_requested());
 }
 
 void RecordService::run_writer(const std::stop_token& stop) {
@@ -251,7 +306,7 @@ DeliveryView RecordService::create_view() {
 }
 
 void RecordService::write_status(StatusReport& report) {
-  if (role_ == Role::kGateway) return write_delivery_status(create_view(), report);
+  if (role_ == Role::kGateway) write_delivery_status(create_view(), report);
   const std::lock_guard lock(mutex_);
   if (!disk_problem_.empty()) report.add_problem(disk_problem_);
   if (!pending_source_.empty()) report.add_problem(describe_pending_copy(pending_source_));

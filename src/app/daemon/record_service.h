@@ -1,4 +1,4 @@
-// Connects a RecordKeeper to a running relay, to the admin server and, on an archive, to the disk.
+// Connects a RecordKeeper to a running relay, to the admin server and to the disk.
 #pragma once
 
 #include <condition_variable>
@@ -25,8 +25,9 @@ class RecordService {
   RecordService(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, SendToNode send);
 
   // Call it on the thread of `control_loop`, once `monitor` has its workers. `directory` is empty except on an archive.
+  // Only a gateway uses `spool_directory`, for the records that no archive has copied.
   void start(EventLoop& control_loop, NodeMonitor& monitor, const std::filesystem::path& directory,
-             const Credentials& credentials);
+             const std::filesystem::path& spool_directory, const Credentials& credentials);
   void set_config(std::shared_ptr<const NetworkConfig> config);
   void receive_message(const std::string& peer, Bytes message);
 
@@ -43,10 +44,13 @@ class RecordService {
   void review_synchronization(const ClockReading& time);
   std::map<std::string, WallTime> get_covered_times(WallTime now);
   bool awaits_records(const RecordQuery& query, WallTime now);
+  void wait_for_splits(const RecordQuery& query, std::unique_lock<std::mutex>& lock);
   void wait_for_records(const RecordQuery& query);
   RecordCoverage find_coverage(const RecordQuery& query);
   void load_records();
   void record_read_error(const RecordReader& reader);
+  void restore_spool(const RecordFiles& spool);
+  void run_spool_writer(const std::stop_token& stop, RecordFiles& spool);
   void run_writer(const std::stop_token& stop);
   void write_changes(const NetworkConfig& config, FileCopier& copier);
 

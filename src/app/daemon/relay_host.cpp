@@ -120,7 +120,9 @@ Result<> RelayHost::run(RelayHooks hooks) {
         },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });
   }
-  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory, setup_.credentials);
+  const std::filesystem::path key_path = get_node_key_path(setup_.config_path, setup_.node.name);
+  telemetry_.get_records().start(control_loop_, monitor_, hooks_.record_directory,
+                                 get_state_path(key_path, ".delivery"), setup_.credentials);
   const Result<std::unique_ptr<AdminServer>> admin_server = start_admin_server();
   if (!admin_server && setup_.node.admin_address) return tl::unexpected(admin_server.error());
   if (!admin_server) spdlog::warn("{}; set admin_address to monitor this node", admin_server.error().message);

@@ -101,7 +101,9 @@ Response create_record_response(const AdminOptions& options, MHD_Connection* con
     const char* value = MHD_lookup_connection_value(connection, MHD_GET_ARGUMENT_KIND, name);
     return std::string(value != nullptr ? value : "");
   };
-  RecordQuery query{.client = get_parameter("client"), .feed = get_parameter("feed")};
+  RecordQuery query{.client = get_parameter("client"),
+                    .feed = get_parameter("feed"),
+                    .needs_final_totals = get_parameter("final") == "1"};
   for (const auto& [name, time] : {std::pair{"from", &query.from}, {"to", &query.to}}) {
     const std::string text = get_parameter(name);
     double seconds = 0;

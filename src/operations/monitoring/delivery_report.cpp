@@ -197,9 +197,9 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   }
   std::vector<Event> events = attribution.get_events().list_events();
   std::erase_if(events, [&](const Event& event) {
-    const bool is_of_other_feed =
-        (event.kind <= EventKind::kVenueUnreachable || event.kind >= EventKind::kUplinkImpaired) &&
-        !feeds.contains(event.subject) && !(query.client.empty() && query.feed.empty());
+    const bool is_of_other_feed = (event.kind <= EventKind::kVenueUnreachable ||
+                                   event.kind == EventKind::kUplinkImpaired || event.kind == EventKind::kStandbyLost) &&
+                                  !feeds.contains(event.subject) && !(query.client.empty() && query.feed.empty());
     return is_of_other_feed || event.start >= query.to || event.end + attribution.get_delay(event.end) < query.from;
   });
   return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},

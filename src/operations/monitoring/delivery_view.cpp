@@ -78,8 +78,10 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     if (record->event == EventKind::kStandbyLost) view.lost_standby_feeds.insert(record->subject);
     if (record->event == EventKind::kOnAir && now - record->get_end() < kEventMemory)
       view.air_times[record->subject] = record->index * kMaxSpanDuration + (now - record->start);
-    const std::optional<Finding> finding = record->is_event() ? std::nullopt : attribution.find_current(*record);
+    std::optional<Finding> finding = record->is_event() ? std::nullopt : attribution.find_current(*record);
     if (!finding) continue;
+    // The outage of its edges may be among the records that have yet to arrive.
+    if (!is_current && finding->outcome == Outcome::kLastMile && record->reason.empty()) finding = {Outcome::kUnknown};
     const bool is_unreported = attribution.is_unreported(*record);
     // A feed whose region is in contact cannot reach one that is not. Nothing shows that of any other feed.
     const bool is_unknown = attribution.is_region_down(record->region) && view.unknown_feeds.contains(record->subject);

@@ -49,7 +49,9 @@ std::string_view get_event_name(EventKind kind) {
                               "air_segment",
                               "publisher_heard",
                               "feed_removed",
-                              "feed_restored"};
+                              "feed_restored",
+                              "recording_witnessed",
+                              "shared_loss"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -68,11 +70,13 @@ std::string describe_event(const Event& event) {
                                 "{0} is down",
                                 "delivery records of region {0} are lost",
                                 "the ingests lack packets that the publisher of {0} sends",
-                                "a standby of {0} is lost, and may have input",
+                                "another publisher of {0} is lost, and may have input",
                                 "",
                                 "",
                                 "",
-                                ""};
+                                "",
+                                "",
+                                "most links between {0} and its subscribers lose packets, at an unknown end"};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 
@@ -99,8 +103,9 @@ EventIndex::EventIndex(std::span<const Record> records) {
   for (auto& [feed, segments] : segments_) std::ranges::stable_sort(segments, {}, &Segment::start);
   for (size_t index = 0; index < records.size(); ++index) {
     const Record& record = records[index];
-    if (!record.is_event() || record.event == EventKind::kRegionActive || record.event >= EventKind::kAirSegment)
-      continue;
+    if (record.event == EventKind::kRecordingWitnessed) add_witnessed_loss(record);
+    const bool is_indexed = record.event == EventKind::kOnAir || record.event == EventKind::kFeedEnded;
+    if (!record.is_event() || (record.is_evidence() && !is_indexed)) continue;
     const bool is_last = index + 1 == records.size() || records[index + 1].series != record.series;
     const bool is_open = is_last && record.status == RecordStatus::kOpen && !record.is_evidence();
     std::vector<Event>& events = events_[{record.event, record.subject}];
@@ -114,6 +119,15 @@ EventIndex::EventIndex(std::span<const Record> records) {
   for (auto& [key, events] : events_) {
     if (key.first == EventKind::kOffAir) events = remove_air_time(events);
   }
+}
+
+// A region's records travel and are stored together with its activity.
+void EventIndex::add_witnessed_loss(const Record& record) {
+  const WallTime recorded_time = find_recording_end(record.subject, record.start, record.get_end());
+  if (recorded_time >= record.get_end()) return;
+  events_[{EventKind::kRecordsLost, record.subject}].push_back(
+      {EventKind::kRecordsLost, record.subject, record.node,
+       std::max(record.start, recorded_time - kRegionCheckpointInterval), record.get_end(), false, record.region});
 }
 
 // Nobody closes an event after its region has been removed, or has been down for longer than gateways keep records.
@@ -200,13 +214,14 @@ std::span<const Segment> EventIndex::find_segments(const std::string& feed) cons
   return found != segments_.end() ? found->second : std::span<const Segment>{};
 }
 
-bool EventIndex::was_recording(const std::string& region, WallTime start, WallTime end) const {
+// Until when `region` had a leader without interruption from `start` on. The search stops at `end`.
+WallTime EventIndex::find_recording_end(const std::string& region, WallTime start, WallTime end) const {
   for (auto activity = activities_.lower_bound(start - 2 * kMaxSpanDuration);
        activity != activities_.end() && activity->first <= start && start < end; ++activity) {
     // The end of an open record is that of its last checkpoint.
     if (activity->second.region == region) start = std::max(start, activity->second.end + kRegionCheckpointInterval);
   }
-  return start >= end;
+  return start;
 }
 
 std::vector<Event> EventIndex::list_events() const {

@@ -49,7 +49,9 @@ class EventIndex {
   // By start.
   std::span<const Segment> find_segments(const std::string& feed) const;
   // True if `region` had a leader from `start` to `end`.
-  bool was_recording(const std::string& region, WallTime start, WallTime end) const;
+  bool was_recording(const std::string& region, WallTime start, WallTime end) const {
+    return find_recording_end(region, start, end) >= end;
+  }
   // By start.
   std::vector<Event> list_events() const;
   // True if a publisher has ended `feed` at a later packet of the epoch of `position`.
@@ -70,6 +72,8 @@ class EventIndex {
     Duration delay{};
   };
 
+  void add_witnessed_loss(const Record& record);
+  WallTime find_recording_end(const std::string& region, WallTime start, WallTime end) const;
   WallTime find_open_end(const Record& record) const;
   std::vector<Event> remove_air_time(const std::vector<Event>& off_air_events) const;
   std::set<std::string> list_active_regions(WallTime time, Duration margin) const;

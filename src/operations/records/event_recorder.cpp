@@ -204,8 +204,8 @@ void EventRecorder::record_edge_interruptions(const ClockReading& time, const Ne
   }
 }
 
-// A subscriber cannot tell which end of its link loses packets. But the links of different holders share only the edge,
-// and so does a subscriber's with the link to this gateway.
+// A subscriber cannot tell which end of its link loses packets. The edge is named only if its link to this gateway
+// loses them too: the links of different holders may share a carrier as well as the edge.
 void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& conditions) {
   struct Edge {
     size_t delivering_count = 0;
@@ -249,7 +249,8 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
     const std::optional<Instant> loss_start = direct_silences_.find_loss_start(time.now, std::string(name));
     // One faulty edge does not explain why each of its subscribers has lost a second one, which serves others.
     if (!loss_start && !edge.has_own_failure && edges.size() == 1 && has_working_edge) continue;
-    conditions[{EventKind::kEdgeImpaired, std::string(name)}] = time.to_wall_time(loss_start.value_or(time.now));
+    conditions[{loss_start ? EventKind::kEdgeImpaired : EventKind::kSharedLoss, std::string(name)}] =
+        time.to_wall_time(loss_start.value_or(time.now));
   }
 }
 

@@ -54,7 +54,12 @@ WallTime FeedRecorder::History::get_break_end() const {
 
 void FeedRecorder::receive_inputs(Instant now, const FeedInputs& message) {
   Ingest& ingest = ingests_[message.ingest];
-  ingest.heard_time = now;
+  if (message.venue.empty()) {
+    ingest.heard_time = now;
+  } else {
+    if (now - std::exchange(ingest.announcement_time, now) > kShortNodeTimeout) ingest.first_announcement_time = now;
+    ingest.venue = message.venue;
+  }
   std::erase_if(ingest.inputs, [&](const auto& entry) { return now - entry.second.heard_time > kNodeTimeout; });
   for (FeedInput input : message.entries) {
     input.activity.convert_times(message.send_time, now);
@@ -229,12 +234,26 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
   return state;
 }
 
-std::map<std::string, FeedRecorder::RecordedFeed> FeedRecorder::collect_feeds(const NetworkConfig& config,
-                                                                              const ConfigTimes& config_times) {
+std::vector<FeedRecorder::RecordedIngest> FeedRecorder::collect_ingests(Instant now, const NetworkConfig& config,
+                                                                        const ConfigTimes& config_times) const {
+  std::vector<RecordedIngest> ingests;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kIngest && node.region == region_)
+      ingests.push_back({node.name, node.venue, config_times.get_node_time(node)});
+  }
+  for (const auto& [name, ingest] : ingests_) {
+    const Duration silence = now - ingest.announcement_time;
+    if (silence <= kFeedNameTimeout && config.find_node(name) == nullptr)
+      ingests.push_back({name, ingest.venue, ingest.first_announcement_time, silence < kShortNodeTimeout / 2});
+  }
+  return ingests;
+}
+
+std::map<std::string, FeedRecorder::RecordedFeed> FeedRecorder::collect_feeds(
+    const NetworkConfig& config, const ConfigTimes& config_times, const std::vector<RecordedIngest>& ingests) {
   std::map<std::string, RecordedFeed> feeds;
   for (const FeedConfig& feed : config.feeds) feeds[feed.name] = {feed, config_times.get_feed_time(feed)};
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != Role::kIngest || node.region != region_) continue;
+  for (const RecordedIngest& node : ingests) {
     for (const auto& [name, announced] : ingests_[node.name].feeds) {
       if (!histories_[name].is_removed())
         feeds.try_emplace(name, RecordedFeed{{name, node.venue}, announced.first_heard_time});
@@ -268,13 +287,15 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
   std::map<std::string, Instant> venue_times;
   std::map<std::string, Instant> ingest_times;  // By venue: since when its oldest ingest has been configured.
   std::map<std::pair<std::string, uint32_t>, std::vector<FeedInput>> inputs;  // By venue and feed hash.
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != Role::kIngest || node.region != region_) continue;
+  std::set<std::string> observable_venues;
+  const std::vector<RecordedIngest> ingests = collect_ingests(time.now, config, config_times);
+  for (const RecordedIngest& node : ingests) {
     const Ingest& ingest = ingests_[node.name];
+    if (node.is_observable) observable_venues.insert(node.venue);
     Instant& venue_time = venue_times.try_emplace(node.venue, kLongAgo).first->second;
     venue_time = std::max(venue_time, ingest.heard_time);
     Instant& ingest_time = ingest_times.try_emplace(node.venue, kNever).first->second;
-    ingest_time = std::min(ingest_time, config_times.get_node_time(node));
+    ingest_time = std::min(ingest_time, node.config_time);
     for (const auto& [key, heard] : ingest.inputs) {
       if (time.now - heard.heard_time <= kNodeTimeout) inputs[{node.venue, key.first}].push_back(heard.input);
     }
@@ -282,7 +303,7 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
 
   std::map<uint32_t, std::vector<FeedInput>> archive_inputs = collect_archive_inputs(time.now, config);
   std::map<std::string, Condition> conditions;
-  for (const auto& [name, recorded] : collect_feeds(config, config_times)) {
+  for (const auto& [name, recorded] : collect_feeds(config, config_times, ingests)) {
     const FeedConfig& feed = recorded.config;
     const auto venue = venue_times.find(feed.venue);
     if (venue == venue_times.end()) continue;
@@ -314,7 +335,7 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
       const WallTime known_end = history.get_break_end();
       conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
       if (time.now - listen_time > kNodeTimeout)
-        conditions[feed.name].standby_loss_time = roster_.find_lost_standby(name, time.wall_time);
+        conditions[feed.name].standby_loss_time = roster_.find_lost_publisher(name, time.wall_time);
     } else if (is_venue_heard && !awaits_publisher) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;
@@ -324,7 +345,7 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
                                .start = std::min(failure_start, time.wall_time),
                                .backlog_time = backlog_time};
     } else if (const Instant start = std::max(feed_time, ingest_times.at(feed.venue));
-               !is_venue_heard && time.now - start > kNodeTimeout) {
+               !is_venue_heard && observable_venues.contains(feed.venue) && time.now - start > kNodeTimeout) {
       const WallTime silence_start = time.to_wall_time(std::max(venue->second, start));
       conditions[feed.name] = {EventKind::kVenueUnreachable, std::max(silence_start, history.off_air_end)};
     } else {

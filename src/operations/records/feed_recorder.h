@@ -58,6 +58,16 @@ class FeedRecorder {
     Instant heard_time = kLongAgo;
     std::map<std::pair<uint32_t, uint64_t>, HeardInput> inputs;  // By feed hash and run.
     std::map<std::string, AnnouncedFeed> feeds;
+    // From another gateway's configuration.
+    std::string venue;
+    Instant first_announcement_time = kLongAgo;
+    Instant announcement_time = kLongAgo;
+  };
+  struct RecordedIngest {
+    std::string name;
+    std::string venue;
+    Instant config_time;
+    bool is_observable = true;  // False if the gateway that passes on its inputs is silent itself.
   };
   struct History {
     // The latest ends of the feed's records, or zero.
@@ -78,8 +88,12 @@ class FeedRecorder {
     WallTime get_break_end() const;
   };
 
-  // The feeds of `config`, and those that a reload has added only at the ingests. By name.
-  std::map<std::string, RecordedFeed> collect_feeds(const NetworkConfig& config, const ConfigTimes& config_times);
+  // This region's ingests of `config`, and those that a reload has added only at another gateway.
+  std::vector<RecordedIngest> collect_ingests(Instant now, const NetworkConfig& config,
+                                              const ConfigTimes& config_times) const;
+  // The feeds of `config`, and those that a reload has added only at other nodes. By name.
+  std::map<std::string, RecordedFeed> collect_feeds(const NetworkConfig& config, const ConfigTimes& config_times,
+                                                    const std::vector<RecordedIngest>& ingests);
   // By feed hash.
   std::map<uint32_t, std::vector<FeedInput>> collect_archive_inputs(Instant now, const NetworkConfig& config) const;
   void note_record(const Record& record);

@@ -25,6 +25,8 @@ constexpr uint64_t kPartsPerRequest = 32;
 constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kStoreRetryInterval = 10s;
+// Two archives that stop together have a region's activity up to different checkpoints.
+constexpr Duration kMaxCheckpointLag = 2 * kRegionCheckpointInterval;
 // Precedes the name of every record file.
 constexpr std::string_view kFirstFileName = "0";
 // A file's name with this suffix sorts between that file and the next.
@@ -41,6 +43,18 @@ bool lacks_records(const Ledger& copy, const Ledger& ledger, WallTime time) {
     return !is_lacking;
   });
   return is_lacking;
+}
+
+// True if the activity file at `path` shows that a leader recorded at a time before `time` which `ledger` lacks.
+bool lacks_activity(const Ledger& ledger, const fs::path& path, WallTime time) {
+  Ledger activities;
+  RecordReader reader({path}, {});
+  merge_records(reader, activities);
+  return std::ranges::any_of(activities.select_records({}), [&](const Record& activity) {
+    const Record* held = ledger.find_record(activity.get_key());
+    return (held != nullptr ? held->get_end() : activity.start) + kMaxCheckpointLag <
+           std::min(activity.get_end(), time);
+  });
 }
 
 }  // namespace
@@ -176,7 +190,8 @@ Instant FileCopier::poll(Instant now, const NetworkConfig& config) {
       }
       source.request_time = now + kRequestTimeout;
       send_({archive_name_, archive, source.route,
-             encode_message(FileRequest{source.request_number, source.file_name, source.bytes.size()})});
+             encode_message(
+                 FileRequest{source.request_number, source.file_name, source.bytes.size(), source.needs_activity})});
     }
     deadline = std::min(deadline, source.request_time);
   }
@@ -233,12 +248,14 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
   std::erase_if(*names, [](const std::string& name) {
     return name.size() > kMaxNameBytes || name.find(' ') != std::string::npos;
   });
+  if (request.is_for_activity) *names = {fs::path(request.file_name).filename()};
   FilePart part{request.number};
   std::optional<FileDescriptor> file;
   if (const auto name = std::ranges::lower_bound(*names, request.file_name); name != names->end()) {
     part.file_name = *name;
     part.state = get_file_state(*name);
-    file.emplace(::open((files_.get_directory() / *name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    const fs::path path = request.is_for_activity ? files_.get_activity_path(*name) : files_.get_directory() / *name;
+    file.emplace(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     if (file->get() < 0 && errno != ENOENT) return report_read_error(envelope, part);
     if (struct stat status{}; ::fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode)) {
       part.file_version = status.st_ino;
@@ -268,7 +285,9 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   }
   if (part.state == FileState::kUnreadable) {
     // The request is repeated after its timeout.
-    if (!is_downtime_covered_ || !was_complete_at_start_ || has_later_copy_ || is_full_copy_) return;
+    const bool is_dispensable =
+        source.needs_activity || (is_downtime_covered_ && was_complete_at_start_ && !has_later_copy_ && !is_full_copy_);
+    if (!is_dispensable) return;
     source.file_name = part.file_name;
     source.is_request_pending = false;
     return request_next_file(source);
@@ -283,22 +302,48 @@ void FileCopier::receive_file_part(Instant now, const std::string& archive, cons
   source.is_request_pending = false;
   source.request_time = now + kMinRequestInterval;
   if (source.bytes.size() < part.file_size) return;
-  if (const Result<> stored = store_file(now, source, part.state); !stored) {
+  const bool has_loss =
+      !source.needs_activity && (part.state == FileState::kHasLossMarker || has_damaged_frames(source.bytes));
+  const Result<> stored =
+      source.needs_activity ? store_activity(now, source) : store_file(now, source, part.state, has_loss);
+  if (!stored) {
     spdlog::warn("cannot store the delivery records of {}: {}", archive, stored.error().message);
     source.request_time = now + kStoreRetryInterval;
     return;
   }
-  request_next_file(source);
+  if (!has_loss) return request_next_file(source);
+  source.bytes = Buffer();
+  source.needs_activity = true;
 }
 
 void FileCopier::request_next_file(Source& source) {
   source.bytes = Buffer();
+  source.needs_activity = false;
   source.file_name += kNextFileSuffix;
   save_progress();
 }
 
+// Newer records may still be on their way to an archive.
+WallTime FileCopier::get_settled_time(Instant now) const {
+  return start_time_ + (now - first_poll_time_) - 2 * kMaxCheckpointInterval;
+}
+
+// The damaged bytes of the source may have had all records of a time in which this archive was down.
+Result<> FileCopier::store_activity(Instant now, const Source& source) {
+  const std::string name = fs::path(source.file_name).filename();
+  Ledger activities;
+  decode_records(source.bytes, {}, activities);
+  if (Result<> appended = files_.append_activities(name, activities.select_records({})); !appended) return appended;
+  Ledger ledger;
+  RecordReader reader({files_.get_directory() / name}, {});
+  merge_records(reader, ledger);
+  if (!lacks_activity(ledger, files_.get_activity_path(name), get_settled_time(now))) return {};
+  intact_names_.erase(name);
+  return files_.create_loss_marker(name);
+}
+
 // Appends the records that this archive's file of that day lacks.
-Result<> FileCopier::store_file(Instant now, const Source& source, FileState state) {
+Result<> FileCopier::store_file(Instant now, const Source& source, FileState state, bool has_loss) {
   const std::string name = fs::path(source.file_name).filename();
   Ledger ledger;
   RecordReader reader({files_.get_directory() / name}, {});
@@ -306,16 +351,16 @@ Result<> FileCopier::store_file(Instant now, const Source& source, FileState sta
   const uint64_t last_own_change = ledger.get_last_change();
   Ledger copy;
   decode_records(source.bytes, {}, copy);
-  // The source was down, or cut off, for a part of the day. Newer records may still be on their way to it.
-  const WallTime settled_time = start_time_ + (now - first_poll_time_) - 2 * kMaxCheckpointInterval;
-  const bool is_stale = lacks_records(copy, ledger, settled_time);
+  // The source was down, or cut off, for a part of the day.
+  const WallTime settled_time = get_settled_time(now);
+  const bool is_stale =
+      lacks_records(copy, ledger, settled_time) || lacks_activity(copy, files_.get_activity_path(name), settled_time);
   for (const Record& record : copy.select_records({})) ledger.merge(record);
   std::vector<Record> records;
   ledger.visit_changes(last_own_change, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
     records.push_back(record);
     return true;
   });
-  const bool has_loss = state == FileState::kHasLossMarker || has_damaged_frames(source.bytes);
   // An old disk gets the recent records from the gateways.
   const auto needs_source = [this](const Record& record) {
     return record.get_end() < copy_time_ - RecordKeeper::kMaxRecordAge;

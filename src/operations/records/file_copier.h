@@ -52,6 +52,7 @@ class FileCopier {
     uint32_t request_number = 0;
     bool is_request_pending = false;
     Instant request_time = kLongAgo;  // Of the next request.
+    bool needs_activity = false;      // The file was damaged, so its activity file is being copied.
   };
 
   void add_sources(const NetworkConfig& config, WallTime complete_time);
@@ -63,7 +64,9 @@ class FileCopier {
   void report_read_error(const ArchiveEnvelope& envelope, const FilePart& part);
   void receive_file_part(Instant now, const std::string& archive, const FilePart& part);
   FileState get_file_state(const std::string& name) const;
-  Result<> store_file(Instant now, const Source& source, FileState state);
+  WallTime get_settled_time(Instant now) const;
+  Result<> store_file(Instant now, const Source& source, FileState state, bool has_loss);
+  Result<> store_activity(Instant now, const Source& source);
   void request_next_file(Source& source);
 
   RecordFiles& files_;

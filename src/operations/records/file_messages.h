@@ -28,10 +28,11 @@ struct FileRequest {
   uint32_t number = 0;
   std::string file_name;
   uint64_t offset = 0;
+  bool is_for_activity = false;  // Requests the activity file of `file_name`. A missing one is empty.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(number, file_name, offset);
+    visit(number, file_name, offset, is_for_activity);
   }
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "operations/records/archive_contact.h"
+
 namespace feedrelay {
 namespace {
 
@@ -14,28 +16,10 @@ void LossRecorder::review(const ClockReading& time, const NetworkConfig& config)
   if (time.now - review_time_ < kReviewInterval) return;
   review_time_ = time.now;
   if (std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role) == 0) return archived_time_.reset();
-  const WallTime contact_time = find_archive_contact_time(config);
+  const WallTime contact_time = find_archive_contact_time(ledger_, config);
   // Nothing is known of the time before this gateway's start, unless its peers have records of an archive's region.
   if (!archived_time_) contact_time_ = contact_time > WallTime{} ? contact_time : time.wall_time;
   archived_time_ = std::exchange(contact_time_, std::max(contact_time_, contact_time));
-}
-
-// The latest activity, here, of a region whose leader reaches an archive.
-WallTime LossRecorder::find_archive_contact_time(const NetworkConfig& config) const {
-  std::set<std::string_view> unreachable_nodes;
-  std::map<std::string_view, WallTime> activity_ends;
-  for (const auto& [series, record] : ledger_.get_current_records()) {
-    if (!record->is_event()) break;
-    if (record->event == EventKind::kNodeUnreachable) unreachable_nodes.insert(record->subject);
-    if (record->event == EventKind::kRegionActive)
-      activity_ends[record->subject] = std::max(activity_ends[record->subject], record->get_end());
-  }
-  WallTime time;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kArchive && !unreachable_nodes.contains(node.name))
-      time = std::max(time, activity_ends[node.region]);
-  }
-  return time;
 }
 
 void LossRecorder::note_eviction(const Record& record) {

@@ -23,8 +23,6 @@ class LossRecorder {
   void record_losses();
 
  private:
-  WallTime find_archive_contact_time(const NetworkConfig& config) const;
-
   Ledger& ledger_;
   std::string region_;
   // An archive has the records that end before this time. It lags one review behind `contact_time_`, which leaves time

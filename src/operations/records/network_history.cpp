@@ -35,7 +35,8 @@ void NetworkHistory::add_edge_windows(const Record& record, Outcome reported, Wa
   const auto add_window = [&](const Event& event) {
     windows.push_back({event.start - kDetectionTime,
                        event.end + get_delay(event.end) + kRecoveryTime,
-                       {Outcome::kNetwork, &event, reported != Outcome::kUnreported ? &record : nullptr}});
+                       {event.kind == EventKind::kSharedLoss ? Outcome::kUnknown : Outcome::kNetwork, &event,
+                        reported != Outcome::kUnreported ? &record : nullptr}});
   };
   for (const Event& event : events_.find_events(EventKind::kNodeUnreachable, record.node)) {
     if (event.start <= fault_time + kDetectionTime && event.end > fault_time) add_window(event);
@@ -47,6 +48,11 @@ void NetworkHistory::add_edge_windows(const Record& record, Outcome reported, Wa
   const bool is_checkpoint = reported == Outcome::kUnreported && record.status == RecordStatus::kOpen;
   for (const Event& event : find_region_outages(record.region)) {
     if ((is_checkpoint || event.start <= fault_time + kDetectionTime) && event.end > fault_time) add_window(event);
+  }
+  // Last, because each of the other events names a party. A site that suspends a feed names itself.
+  if (reported != Outcome::kLastMile || !record.reason.empty()) return;
+  for (const Event& event : events_.find_events(EventKind::kSharedLoss, record.node)) {
+    if (event.end > fault_time) add_window(event);
   }
 }
 

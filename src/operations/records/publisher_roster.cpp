@@ -7,7 +7,7 @@ namespace {
 
 // An end prevails over another ingest's account of the request before it, which may have taken longer to arrive.
 constexpr Duration kEndLead = 250ms;
-constexpr std::string_view kStandbyWithInput = "standby_with_input";
+constexpr std::string_view kInputReason = "has_input";
 
 uint64_t get_series_id(const std::string& feed, uint64_t publisher_id) {
   return mix_bits(mix_bits(publisher_id) + hash_text(feed));
@@ -19,7 +19,7 @@ void PublisherRoster::note_record(const Record& record) {
   std::map<uint64_t, Publisher>& publishers = publishers_[record.subject];
   Publisher& publisher = publishers[record.series.id];
   if (record.get_end() <= publisher.heard_time) return;
-  publisher = {record.get_end(), record.status == RecordStatus::kAbandoned, record.reason == kStandbyWithInput};
+  publisher = {record.get_end(), record.status == RecordStatus::kAbandoned, record.reason == kInputReason};
   std::erase_if(publishers, [&](const auto& entry) {
     return record.get_end() - entry.second.heard_time > PublisherActivity::kMaxAge;
   });
@@ -34,7 +34,7 @@ void PublisherRoster::write_record(const std::string& feed, uint64_t series_id, 
   record.index = static_cast<uint32_t>(index);
   record.status = publisher.has_ended ? RecordStatus::kAbandoned : RecordStatus::kOpen;
   record.duration = publisher.heard_time - record.start;
-  if (publisher.is_standby_with_input) record.reason = kStandbyWithInput;
+  if (publisher.has_input) record.reason = kInputReason;
   writer_.write_version(record);
   note_record(record);
 }
@@ -44,9 +44,9 @@ void PublisherRoster::record_input(const ClockReading& time, const std::string& 
   if (!activity.heard_time || time.now - *activity.heard_time >= PublisherActivity::kMaxAge) return;
   const WallTime heard_time = time.to_wall_time(*activity.heard_time);
   const bool has_ended = activity.end_time.has_value();
-  const bool has_input = activity.standby_input_time > *activity.heard_time - kEncoderTimeout;
-  const Publisher publisher{heard_time + (has_ended ? kEndLead : 0s), has_ended,
-                            input.state == PublisherState::kStandingBy && has_input};
+  const bool has_input =
+      std::max(activity.standby_input_time, activity.last_packet_time) > *activity.heard_time - kEncoderTimeout;
+  const Publisher publisher{heard_time + (has_ended ? kEndLead : 0s), has_ended, has_input};
   const auto record_publisher = [&](uint64_t series_id, const Publisher& newer) {
     // Ingests repeat their last contact, each time with another transit.
     const Publisher& known = publishers_[feed][series_id];
@@ -74,12 +74,12 @@ std::optional<WallTime> PublisherRoster::find_last_end(const std::string& feed, 
   return last_end;
 }
 
-std::optional<WallTime> PublisherRoster::find_lost_standby(const std::string& feed, WallTime now) const {
+std::optional<WallTime> PublisherRoster::find_lost_publisher(const std::string& feed, WallTime now) const {
   const auto publishers = publishers_.find(feed);
   if (publishers == publishers_.end()) return std::nullopt;
   for (const auto& [id, publisher] : publishers->second) {
     const Duration silence = now - publisher.heard_time;
-    if (publisher.is_standby_with_input && !publisher.has_ended && kNodeTimeout < silence && silence < kMaxSilence)
+    if (publisher.has_input && !publisher.has_ended && kNodeTimeout < silence && silence < kMaxSilence)
       return publisher.heard_time;
   }
   return std::nullopt;

@@ -19,14 +19,15 @@ class PublisherRoster {
   void record_input(const ClockReading& time, const std::string& feed, const FeedInput& input);
   // When the last of the publishers that were heard after `since` ended, if there are any and all have ended.
   std::optional<WallTime> find_last_end(const std::string& feed, WallTime since) const;
-  // Since when a standby that had input has not been heard. It may be dead, or be receiving a match.
-  std::optional<WallTime> find_lost_standby(const std::string& feed, WallTime now) const;
+  // Since when a standby or a replaced publisher that had input has not been heard. It may be dead, or be receiving a
+  // match.
+  std::optional<WallTime> find_lost_publisher(const std::string& feed, WallTime now) const;
 
  private:
   struct Publisher {
     WallTime heard_time;
     bool has_ended = false;
-    bool is_standby_with_input = false;
+    bool has_input = false;
   };
 
   void write_record(const std::string& feed, uint64_t series_id, const Publisher& publisher);

@@ -31,7 +31,7 @@ enum class EventKind : uint8_t {
   // Of a node, and of all gateways of a region.
   kNodeUnreachable,
   kRegionUnreachable,
-  kEdgeImpaired,  // Most subscribers of an edge lose packets on their links to it.
+  kEdgeImpaired,  // Most subscribers of an edge lose packets on their links to it, and the edge loses heartbeats.
   // Evidence, which no report lists. Such a record never extends beyond its `end`, even while it is open.
   kOnAir,         // From a publisher's first packet to its last.
   kFeedEnded,     // The moment at which a publisher declared its feed off air.
@@ -40,16 +40,21 @@ enum class EventKind : uint8_t {
   kRecordsLost,   // No evidence. A gateway has evicted records of this region and time before an archive had them.
   // Of a feed, and no evidence.
   kUplinkImpaired,  // Its publisher sends, and the ingests lack packets at their slots.
-  kStandbyLost,     // It is off air, unless a standby that no node hears has input.
+  kStandbyLost,     // It is off air, unless another publisher that no node hears has input.
   // Evidence about a feed.
   kAirSegment,      // An AirSegment. `start_anchor` is its first packet, and `position` its end.
   kPublisherHeard,  // Up to its end. It is abandoned if the publisher had ended by then.
   kFeedRemoved,     // The moment at which a gateway's configuration lost the feed,
   kFeedRestored,    // and at which it regained it.
+  // Evidence: another node of the region has heard its leader record, while no archive could copy that.
+  kRecordingWitnessed,
+  // No evidence. As kEdgeImpaired, but the edge's heartbeats arrive, so the loss may be at either end of the links.
+  kSharedLoss,
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
-  return (EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive) || kind >= EventKind::kAirSegment;
+  return (EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive) ||
+         (EventKind::kAirSegment <= kind && kind <= EventKind::kRecordingWitnessed);
 }
 
 // The values are stored.
@@ -113,8 +118,8 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kFeedRestored &&
-           state <= DeliveryState::kKeyframeWait && is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kSharedLoss && state <= DeliveryState::kKeyframeWait &&
+           is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
            0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence &&
@@ -165,6 +170,7 @@ struct RecordQuery {
   WallTime to{kNever.time_since_epoch()};
   std::string client;
   std::string feed;
+  bool needs_final_totals = false;  // Subscribers are to close the spans that contain `to`.
 
   bool matches(const Record& record) const {
     // The neighbours of an unreported interval, and the event that explains a gap, may lie outside the period.

@@ -16,6 +16,7 @@ constexpr const char* kFileNameFormat = "%Y-%m-%d.records";
 constexpr size_t kMaxUnwrittenCountPerFile = 250'000;
 // Checkpoints repeat records, so a file is rewritten once it has doubled and grown by this much.
 constexpr uint64_t kMinCompactionGain = 4 << 20;
+constexpr uint64_t kMinActivityCompactionGain = 64 << 10;
 
 }  // namespace
 
@@ -59,9 +60,8 @@ Result<> RecordFiles::append_records(std::span<const Record> records) {
   for (const Record& record : records) days[format_record_file_name(record.start)].push_back(record);
   Result<> result;
   for (const auto& [name, day] : days) {
-    const Result<> written = create_directory_tree(directory_).and_then([this, &name = name, &day = day] {
-      return append_to_file(directory_ / name, day);
-    });
+    Result<> written = append_to_file(directory_ / name, day, kMinCompactionGain);
+    if (written) written = append_activities(name, day);
     if (written) continue;
     result = written;
     Ledger& unwritten = unwritten_records_[name];
@@ -71,9 +71,23 @@ Result<> RecordFiles::append_records(std::span<const Record> records) {
   return result;
 }
 
-Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Record> records) {
+fs::path RecordFiles::get_activity_path(const std::string& name) const {
+  return fs::path(directory_).concat("-activity") / name;
+}
+
+Result<> RecordFiles::append_activities(const std::string& name, std::span<const Record> records) {
+  std::vector<Record> activities;
+  std::ranges::copy_if(records, std::back_inserter(activities),
+                       [](const Record& record) { return record.event == EventKind::kRegionActive; });
+  if (activities.empty()) return {};
+  return append_to_file(get_activity_path(name), activities, kMinActivityCompactionGain);
+}
+
+Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Record> records,
+                                     uint64_t min_compaction_gain) {
   std::error_code error;
   if (!fs::exists(path, error)) {
+    if (Result<> created = create_directory_tree(path.parent_path()); !created) return created;
     if (Result<> created = create_text_file(path, ""); !created) return created;
   }
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
@@ -83,7 +97,7 @@ Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Recor
   errno = ENOSPC;  // The cause of a short write.
   if (::write(file.get(), frames.data(), frames.size()) != std::ssize(frames) || ::fdatasync(file.get()) != 0)
     return make_file_error("write", path);
-  if (static_cast<uint64_t>(size) < 2 * compacted_sizes_[path] + kMinCompactionGain) return {};
+  if (static_cast<uint64_t>(size) < 2 * compacted_sizes_[path] + min_compaction_gain) return {};
   compacted_sizes_[path] = static_cast<uint64_t>(size);
   return compact_file(path, false);
 }
@@ -112,6 +126,13 @@ Result<> RecordFiles::create_loss_marker(const std::string& name) {
 void RecordFiles::remove_loss_marker(const std::string& name) {
   std::error_code error;
   fs::remove(get_loss_marker_path(name), error);
+}
+
+void RecordFiles::remove_files() {
+  std::error_code error;
+  for (const fs::path& directory : {directory_, get_activity_path({})}) fs::remove_all(directory, error);
+  compacted_sizes_.clear();
+  unwritten_records_.clear();
 }
 
 bool RecordFiles::has_loss_marker(const std::string& name) const {

@@ -38,16 +38,24 @@ class RecordFiles {
   // has an error. Call these on the thread of append_records.
   Result<> create_loss_marker(const std::string& name);
   void remove_loss_marker(const std::string& name);
+  // Removes the directories with all of their files.
+  void remove_files();
   // These are callable from any thread.
   bool has_loss_marker(const std::string& name) const;
   RecordReader create_reader(const RecordQuery& query) const;
   // Sorted, and so by day.
   Result<std::vector<std::string>> list_file_names() const;
   const std::filesystem::path& get_directory() const { return directory_; }
+  // That file repeats the EventKind::kRegionActive records of the file `name`, and so shows which times a damaged one
+  // had.
+  std::filesystem::path get_activity_path(const std::string& name) const;
+  // Adds those among `records` to it. Call it on the thread of append_records.
+  Result<> append_activities(const std::string& name, std::span<const Record> records);
 
  private:
   std::filesystem::path get_loss_marker_path(const std::string& name) const { return directory_ / (name + ".lost"); }
-  Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records);
+  Result<> append_to_file(const std::filesystem::path& path, std::span<const Record> records,
+                          uint64_t min_compaction_gain);
   Result<> compact_file(const std::filesystem::path& path, bool removes_damage);
 
   std::filesystem::path directory_;

@@ -39,11 +39,14 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       join_tracker_(now),
       checkpoints_(ledger_, self_.region),
       losses_(ledger_, self_.region),
+      archive_contact_(ledger_, self_.region),
+      witness_(ledger_, self_, mix_bits(seed + 2), send_),
       heartbeat_{mix_bits(seed + 1)},
       review_time_(now),
       run_start_time_(now),
       resume_time_(now) {
   set_config(std::move(config));
+  replicator_.set_staleness({.of_own_region = true});
   subscriptions_.set_feed_check(
       [this](const std::string& feed, WallTime time) { return events_.is_feed_recorded(feed, time); });
 }
@@ -55,12 +58,15 @@ void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
   nodes_.clear();
   gateways_ = {{self_.region, {}}};
   ledger_peers_.clear();
+  ingest_list_hash_ = 0;
   for (const NodeConfig& node : config_->nodes) {
     nodes_[node.name] = &node;
     if (node.role == Role::kGateway) gateways_[node.region].push_back(&node);
     const bool is_peer = self_.role == Role::kGateway ? node.role == Role::kGateway || node.role == Role::kArchive
                                                       : self_.role == Role::kArchive && node.role == Role::kGateway;
     if (is_peer && node.region == self_.region && node.name != self_.name) ledger_peers_.push_back(&node);
+    if (self_.role == Role::kGateway && node.role == Role::kIngest && node.region == self_.region)
+      ingest_list_hash_ ^= hash_feed_name(node.name);
     edge_count += node.role == Role::kEdge && node.region == self_.region ? 1 : 0;
   }
   std::vector<std::string> gateway_names;
@@ -81,8 +87,10 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
   if ((sender.role == Role::kGateway || sender.role == Role::kArchive) &&
       replicator_.receive_message(time.now, peer, message)) {
     if (!is_local) events_.mark_region_heard(time.now, sender.region);
-    if (const auto request = decode_message<ChangeRequest>(message))
+    if (const auto request = decode_message<ChangeRequest>(message)) {
       checkpoints_.request_checkpoint(request->checkpoint_time, time.wall_time);
+      splits_.request_split(request->split_time, time.wall_time);
+    }
   } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
     // The leader then depends on this gateway for the edge's reports.
     const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer) ||
@@ -101,6 +109,8 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     }
   } else if (const auto shortages = decode_message<EdgeShortages>(message); shortages && sender.role == Role::kEdge) {
     if (!is_stale) subscriptions_.receive_shortages(time.now, peer, *shortages);
+  } else if (const auto periods = decode_message<UnarchivedPeriods>(message); periods && is_local) {
+    witness_.receive_periods(time.now, sender, *periods, archive_contact_);
   } else if (decode_message<HeartbeatRequest>(message)) {
     if (!is_hidden_from(peer)) send_(peer, encode_heartbeat(time.now));
   } else if (const auto feeds = decode_message<OffAirFeeds>(message); feeds && sender.role == Role::kGateway) {
@@ -112,8 +122,9 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
 void RecordKeeper::receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs) {
   const auto origin = nodes_.find(inputs.ingest);
   const bool is_direct = inputs.ingest == sender.name;
-  if (origin == nodes_.end() || (!is_direct && sender.role != Role::kGateway)) return;
-  const bool is_from_archive = origin->second->role == Role::kArchive;
+  if (!is_direct && sender.role != Role::kGateway) return;
+  // A node that this gateway does not know may be an ingest that a missed reload has added.
+  const bool is_from_archive = origin != nodes_.end() && origin->second->role == Role::kArchive;
   if (sender.region != self_.region && !is_from_archive) return;
   events_.receive_inputs(now, inputs);
   if (!is_direct) return;
@@ -139,6 +150,7 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
       events_.mark_region_heard(now, region);
     }
   }
+  if (sender.role == Role::kGateway) ingest_list_hashes_[sender.name] = heartbeat.ingest_list_hash;
   join_tracker_.record_heartbeat(now, heartbeat);
   events_.receive_heartbeat(now, sender, std::move(heartbeat));
 }
@@ -181,6 +193,7 @@ void RecordKeeper::detect_pause(Instant now) {
   ++heartbeat_.run_id;
   run_start_time_ = pause_end_time_ = resume_time_ = review_time_ = now;
   relayed_heartbeats_.clear();
+  replicator_.set_staleness({.of_own_region = true});
   events_.restart_timeouts(now);
   subscriptions_.restart_timeouts(now);
 }
@@ -204,15 +217,22 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
              time.now - heartbeat_time_ >= kHeartbeatInterval) {
     heartbeat_time_ = time.now;
     send_to_gateways(encode_heartbeat(time.now));
-    if (self_.role == Role::kIngest) send_feed_names(time.now);
+    if (self_.role == Role::kIngest)
+      send_feed_names(time.now, self_,
+                      [this](const FeedInputs& message) { send_to_gateways(encode_message(message)); });
   }
   if (self_.role == Role::kIngest || !publishers.empty()) send_inputs(time.now, publishers);
   request_changes(time);
   ledger_.limit_client_share(kMaxRecordCount);
-  ledger_.expire(time.wall_time - kMaxRecordAge, kMaxRecordCount,
+  ledger_.expire(archive_contact_.has_restored_records() ? WallTime{} : time.wall_time - kMaxRecordAge, kMaxRecordCount,
                  [this](const Record& record) { losses_.note_eviction(record); });
-  if (self_.role != Role::kGateway) return;
+  if (self_.role == Role::kGateway) return review_gateway(time, links);
+  witness_.review(time, *config_, false, archive_contact_);
+}
+
+void RecordKeeper::review_gateway(const ClockReading& time, std::span<const LinkStatus> links) {
   losses_.record_losses();
+  announce_ingests(time.now);
 
   // What an isolated gateway sees is not true of the network. Nor is what it missed meanwhile.
   const bool is_isolated = events_.is_isolated(time.now);
@@ -226,9 +246,44 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
     catch_up_time_ = time.now;
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
   events_.review(time, *config_, links, is_leader);
+  subscriptions_.set_split_time(splits_.update_split_time(time.wall_time));
   subscriptions_.review(time, *config_, is_leader);
   checkpoints_.publish_records(time.wall_time);
-  if (catch_up_time_ > resume_time_) losses_.review(time, *config_);
+  if (catch_up_time_ > resume_time_) {
+    losses_.review(time, *config_);
+    archive_contact_.review(time, *config_);
+  }
+  witness_.review(time, *config_, is_leader, archive_contact_);
+  replicator_.set_staleness(find_staleness(time.now));
+}
+
+// Afterwards each subscriber has reported, or has been marked silent.
+bool RecordKeeper::is_recovering() const {
+  constexpr Duration kTimeout = SubscriptionRecorder::kSilenceTimeout;
+  if (review_time_ - resume_time_ <= kTimeout || catch_up_time_ <= resume_time_) return true;
+  // The timeout of a copied subscription starts with the copy.
+  return review_time_ - catch_up_time_ <= kTimeout && subscriptions_.has_unheard_subscription();
+}
+
+Staleness RecordKeeper::find_staleness(Instant now) const {
+  Staleness staleness{.of_own_region = is_recovering()};
+  for (const auto& [region, gateways] : gateways_) {
+    const NodeConfig* source = nullptr;  // That has answered last.
+    Instant reply_time = now - kNodeTimeout;
+    for (const NodeConfig* gateway : gateways) {
+      if (replicator_.get_reply_time(gateway->name) <= reply_time) continue;
+      source = gateway;
+      reply_time = replicator_.get_reply_time(gateway->name);
+    }
+    if (source == nullptr) continue;
+    const bool is_stale = replicator_.get_staleness(source->name).of_own_region;
+    if (region != self_.region) {
+      staleness.of_other_region |= is_stale;
+    } else if (!is_stale && replicator_.get_synchronized_time(source->name) > resume_time_) {
+      staleness.of_own_region = false;
+    }
+  }
+  return staleness;
 }
 
 Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const {
@@ -236,6 +291,7 @@ Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const 
   heartbeat.skipped_count = skipped_count;
   heartbeat.run_age = now - run_start_time_;
   heartbeat.gateway_list_age = now - gateway_list_time_;
+  heartbeat.ingest_list_hash = ingest_list_hash_;
   return encode_message(heartbeat);
 }
 
@@ -278,18 +334,34 @@ void RecordKeeper::send_inputs(Instant now, const std::vector<PublisherStatus>& 
                 [&](const FeedInputs& part) { send_to_gateways(encode_message(part)); });
 }
 
-void RecordKeeper::send_feed_names(Instant now) {
-  FeedInputs message{self_.name, now};
+void RecordKeeper::send_feed_names(Instant now, const NodeConfig& ingest,
+                                   const std::function<void(FeedInputs)>& send) const {
+  FeedInputs message{ingest.name, now};
   std::vector<std::string>& names = message.feed_names.emplace();
   for (const FeedConfig& feed : config_->feeds) {
-    if (feed.venue != self_.venue) continue;
+    if (feed.venue != ingest.venue) continue;
     if (names.size() == FeedInputs::kMaxNameCount) {
-      send_to_gateways(encode_message(message));
+      send(message);
       names.clear();
     }
     names.push_back(feed.name);
   }
-  send_to_gateways(encode_message(message));
+  send(message);
+}
+
+// A leader that has missed a reload cannot hear an added ingest. It records that venue from what this gateway passes
+// on.
+void RecordKeeper::announce_ingests(Instant now) {
+  const std::string& leader = find_leader(now).name;
+  const auto hash = ingest_list_hashes_.find(leader);
+  if (hash == ingest_list_hashes_.end() || hash->second == ingest_list_hash_) return;
+  for (const NodeConfig& node : config_->nodes) {
+    if (node.role != Role::kIngest || node.region != self_.region) continue;
+    send_feed_names(now, node, [&](FeedInputs message) {
+      message.venue = node.venue;
+      send_(leader, encode_message(message));
+    });
+  }
 }
 
 std::vector<uint32_t> RecordKeeper::list_source_regions(Instant now) const {
@@ -325,6 +397,7 @@ bool RecordKeeper::has_caught_up(Instant now) const {
 void RecordKeeper::request_changes(const ClockReading& time) {
   const Instant now = time.now;
   replicator_.set_checkpoint_time(checkpoints_.get_requested_time());
+  replicator_.set_split_time(splits_.get_requested_time());
   for (const NodeConfig* peer : ledger_peers_) replicator_.request_changes(now, peer->name);
   if (self_.role != Role::kGateway) return;
   const std::string& leader = find_leader(now).name;
@@ -367,15 +440,21 @@ bool RecordKeeper::is_current(Instant now) const {
   const auto is_synchronized = [&](const NodeConfig* node) {
     return now - replicator_.get_synchronized_time(node->name) <= 2 * kNodeTimeout;
   };
-  // By then each subscriber has reported, or is known from other ledgers.
-  if (now - resume_time_ <= SubscriptionRecorder::kSilenceTimeout || catch_up_time_ <= resume_time_) return false;
+  const auto is_current_peer = [&](const NodeConfig* peer) {
+    return is_synchronized(peer) && !replicator_.get_staleness(peer->name).of_other_region;
+  };
+  // The first request of a restarted gateway ends its region's outage, and may precede its first reply.
+  const auto is_current_source = [&](const NodeConfig* gateway) {
+    return is_synchronized(gateway) && now - replicator_.get_reply_time(gateway->name) <= kNodeTimeout;
+  };
+  if (is_recovering() || find_staleness(now).of_other_region) return false;
   const NodeConfig& leader = find_leader(now);
-  if (leader.name != self_.name) return is_synchronized(&leader);
+  if (leader.name != self_.name) return is_current_peer(&leader);
   return std::ranges::all_of(gateways_, [&](const auto& entry) {
-    return entry.first == self_.region || std::ranges::any_of(entry.second, is_synchronized) ||
+    return entry.first == self_.region || std::ranges::any_of(entry.second, is_current_source) ||
            has_event(EventKind::kRegionUnreachable, entry.first) ||
            std::ranges::any_of(ledger_peers_, [&](const NodeConfig* peer) {
-             return is_synchronized(peer) && events_.has_source_region(now, peer->name, entry.first);
+             return is_current_peer(peer) && events_.has_source_region(now, peer->name, entry.first);
            });
   });
 }

@@ -11,7 +11,9 @@
 #include "operations/records/event_recorder.h"
 #include "operations/records/join_tracker.h"
 #include "operations/records/loss_recorder.h"
+#include "operations/records/recording_witness.h"
 #include "operations/records/replicator.h"
+#include "operations/records/split_requests.h"
 #include "operations/records/subscription_recorder.h"
 
 namespace feedrelay {
@@ -38,11 +40,14 @@ class RecordKeeper {
               std::span<const LinkStatus> links = {});
 
   Ledger& get_ledger() { return ledger_; }
+  ArchiveContact& get_archive_contact() { return archive_contact_; }
   // Set it while an archive reads its files into the ledger.
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
   // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.
   void request_checkpoint(WallTime time, WallTime now) { checkpoints_.request_checkpoint(time, now); }
-  // False while a gateway's ledger may lack the records of a region that is not known to be unreachable.
+  // Asks them to have the spans closed that contain `time`.
+  void request_split(WallTime time, WallTime now) { splits_.request_split(time, now); }
+  // False while a gateway's ledger may lack the current records of a region that is not known to be unreachable.
   bool is_current(Instant now) const;
   // When this node last had all records of a peer in its region.
   Instant get_synchronized_time() const;
@@ -59,7 +64,11 @@ class RecordKeeper {
   bool is_hidden_from(const std::string& gateway) const;
   void send_to_gateways(const Buffer& message);
   void send_inputs(Instant now, const std::vector<PublisherStatus>& publishers);
-  void send_feed_names(Instant now);
+  void send_feed_names(Instant now, const NodeConfig& ingest, const std::function<void(FeedInputs)>& send) const;
+  void announce_ingests(Instant now);
+  void review_gateway(const ClockReading& time, std::span<const LinkStatus> links);
+  bool is_recovering() const;
+  Staleness find_staleness(Instant now) const;
   std::vector<uint32_t> list_source_regions(Instant now) const;
   void receive_inputs(Instant now, const NodeConfig& sender, const FeedInputs& inputs);
   void receive_heartbeat(Instant now, const NodeConfig& sender, Heartbeat heartbeat);
@@ -82,10 +91,15 @@ class RecordKeeper {
   BacklogTracker backlogs_;
   JoinTracker join_tracker_;
   CheckpointPublisher checkpoints_;
+  SplitRequests splits_;
   LossRecorder losses_;
+  ArchiveContact archive_contact_;
+  RecordingWitness witness_;
 
   std::vector<std::string> gateway_names_;  // Of this region.
   Instant gateway_list_time_;               // Of their last change.
+  uint32_t ingest_list_hash_ = 0;
+  std::map<std::string, uint32_t> ingest_list_hashes_;  // By gateway of this region.
   bool is_large_region_ = false;
   std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
   std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.

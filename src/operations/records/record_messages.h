@@ -58,10 +58,13 @@ struct FeedInputs {
   std::vector<FeedInput> entries;
   // Instead of `entries`: all or some of the feeds that the ingest's configuration has at its venue.
   std::optional<std::vector<std::string>> feed_names{};
+  // Set if `feed_names` are those of another gateway's configuration, whose ingests differ from its leader's. It is the
+  // venue of `ingest` there, and says nothing of that node's state.
+  std::string venue{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ingest, send_time, entries, feed_names);
+    visit(ingest, send_time, entries, feed_names, venue);
   }
 };
 
@@ -72,12 +75,13 @@ struct Heartbeat {
   bool has_stalled_feeds = false;        // Requests OffAirFeeds.
   std::vector<uint32_t> source_regions;  // Gateways only: the hashes of the regions that answer its requests.
   Duration run_age{};
-  uint8_t skipped_count = 0;    // Edges only: the heartbeats since the last one that were not sent to this gateway.
-  Duration gateway_list_age{};  // Since the sender's start, or the last change of its region's gateways.
+  uint8_t skipped_count = 0;      // Edges only: the heartbeats since the last one that were not sent to this gateway.
+  Duration gateway_list_age{};    // Since the sender's start, or the last change of its region's gateways.
+  uint32_t ingest_list_hash = 0;  // Gateways only: of the names of its region's ingests.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age);
+    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age, ingest_list_hash);
   }
 };
 
@@ -127,6 +131,30 @@ struct EdgeShortages {
   }
 };
 
+// A region's leader has recorded from `start` to `end`, and reached no archive.
+struct UnarchivedPeriod {
+  uint64_t id = 0;
+  WallTime start;
+  WallTime end;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(id, start, end);
+  }
+};
+
+// From a leader to the witnesses of its region, and from those to the gateways once the period has ended.
+struct UnarchivedPeriods {
+  static constexpr uint8_t kType = kFirstRecordMessageType + 11;
+  std::vector<UnarchivedPeriod> entries;
+  bool are_archived = false;  // In a gateway's reply: the witness may forget them.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(entries, are_archived);
+  }
+};
+
 // Requests an overdue Heartbeat.
 struct HeartbeatRequest {
   static constexpr uint8_t kType = kFirstRecordMessageType + 1;
@@ -156,10 +184,23 @@ struct ChangeRequest {
   std::string excluded_region;
   WallTime excluded_time;
   WallTime checkpoint_time;  // See CheckpointPublisher.
+  WallTime split_time{};     // See SplitRequests.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time, checkpoint_time);
+    visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time, checkpoint_time, split_time);
+  }
+};
+
+// The records of a region are stale from the restart of its last gateway until each subscriber has reported, or has
+// been marked silent.
+struct Staleness {
+  bool of_own_region = false;
+  bool of_other_region = false;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(of_own_region, of_other_region);
   }
 };
 
@@ -173,10 +214,11 @@ struct ChangeReply {
   std::optional<uint8_t> request_number;  // In the last part.
   std::vector<Record> records;
   bool is_loading = false;  // The sender has yet to read its files.
+  Staleness staleness{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(ledger_id, begin, end, last_change, request_number, records, is_loading);
+    visit(ledger_id, begin, end, last_change, request_number, records, is_loading, staleness);
   }
 };
 

@@ -24,8 +24,9 @@ void Replicator::request_changes(Instant now, const std::string& peer, const std
 }
 
 void Replicator::send_request(const std::string& peer, Cursor& cursor) {
-  send_(peer, encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
-                                           cursor.excluded_region, cursor.excluded_time, checkpoint_time_}));
+  send_(peer,
+        encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
+                                     cursor.excluded_region, cursor.excluded_time, checkpoint_time_, split_time_}));
 }
 
 bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {
@@ -43,6 +44,7 @@ void Replicator::send_changes(const std::string& peer, const ChangeRequest& requ
   const uint64_t first = request.ledger_id == ledger_id_ ? request.change : 0;
   ChangeReply part{ledger_id_, first, first, ledger_.get_last_change()};
   part.is_loading = is_loading_;
+  part.staleness = staleness_;
   Buffer encoded;  // The records of `part`, and the next one.
   size_t part_count = 1;
   bool is_truncated = false;
@@ -78,7 +80,12 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
     if (own != nullptr && own->supersedes(record)) ledger_.publish(record.get_key());
   }
   if (reply.begin <= cursor.change) cursor.change = std::max(cursor.change, reply.end);
-  if (cursor.change >= reply.last_change && !reply.is_loading) cursor.synchronized_time = now;
+  const bool is_synchronized = cursor.change >= reply.last_change && !reply.is_loading;
+  if (is_synchronized) cursor.synchronized_time = now;
+  // Staleness ends only with the last of the changes that have ended it.
+  if (is_synchronized) cursor.staleness = {};
+  cursor.staleness.of_own_region |= reply.staleness.of_own_region;
+  cursor.staleness.of_other_region |= reply.staleness.of_other_region;
   if (reply.request_number != cursor.request_number || cursor.change >= reply.last_change) return;
   cursor.continuation_time = now;
   send_request(peer, cursor);
@@ -87,6 +94,11 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
 Instant Replicator::get_reply_time(const std::string& peer) const {
   const auto cursor = cursors_.find(peer);
   return cursor != cursors_.end() ? cursor->second.reply_time : kLongAgo;
+}
+
+Staleness Replicator::get_staleness(const std::string& peer) const {
+  const auto cursor = cursors_.find(peer);
+  return cursor != cursors_.end() ? cursor->second.staleness : Staleness{};
 }
 
 Instant Replicator::get_synchronized_time(const std::string& peer) const {

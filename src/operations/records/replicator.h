@@ -21,14 +21,19 @@ class Replicator {
                        WallTime excluded_time = {});
   // While `is_loading`, no peer counts as synchronized with this ledger.
   void set_loading(bool is_loading) { is_loading_ = is_loading; }
-  // Requests carry it from now on.
+  // Replies carry it from now on.
+  void set_staleness(Staleness staleness) { staleness_ = staleness; }
+  // Requests carry these from now on.
   void set_checkpoint_time(WallTime time) { checkpoint_time_ = time; }
+  void set_split_time(WallTime time) { split_time_ = time; }
   // Returns false if `message` is of another protocol.
   bool receive_message(Instant now, const std::string& peer, Bytes message);
 
   Instant get_reply_time(const std::string& peer) const;
   // When this ledger last had all that the ledger of `peer` had.
   Instant get_synchronized_time(const std::string& peer) const;
+  // Of the records that this ledger has copied from `peer`.
+  Staleness get_staleness(const std::string& peer) const;
 
  private:
   struct Cursor {
@@ -41,6 +46,7 @@ class Replicator {
     Instant continuation_time = kLongAgo;
     std::string excluded_region;
     WallTime excluded_time;
+    Staleness staleness;
   };
 
   void send_request(const std::string& peer, Cursor& cursor);
@@ -52,7 +58,9 @@ class Replicator {
   SendToNode send_;
   std::map<std::string, Cursor> cursors_;
   bool is_loading_ = false;
+  Staleness staleness_;
   WallTime checkpoint_time_;
+  WallTime split_time_;
 };
 
 }  // namespace feedrelay

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "operations/records/split_requests.h"
+
 namespace feedrelay {
 namespace {
 
@@ -90,7 +92,14 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
   record->end_anchor = span.end_anchor;
   subscription.heard_time = now;
   subscription.record_end = record->get_end();
+  if (is_leader_) request_split(*record, subscription);
   return true;
+}
+
+void SubscriptionRecorder::request_split(const Record& record, const Subscription& subscription) const {
+  if (needs_split(record, split_time_))
+    send_(subscription.edge,
+          encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0, record.index}));
 }
 
 // `edge` has forwarded `span`, of which `record` is the new version.
@@ -192,6 +201,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
     } else {
       ledger_.merge(record);
     }
+    if (is_leader_ || publishes_all) request_split(record, subscription);
   }
   // Every gateway writes checkpoints, because other regions copy from any of them.
   if (publishes_all || is_renewed || is_checkpoint_due(time.now, subscription)) {
@@ -259,6 +269,14 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   review_duplicates(time, silent_records);
   std::erase_if(silent_records, [](const Record* record) { return record->status != RecordStatus::kSilent; });
   if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
+}
+
+bool SubscriptionRecorder::has_unheard_subscription() const {
+  return std::ranges::any_of(subscriptions_, [](const auto& entry) {
+    const Subscription& subscription = entry.second;
+    return !subscription.acceptance_time && subscription.record != nullptr &&
+           subscription.record->status == RecordStatus::kOpen;
+  });
 }
 
 // An edge reports a rejection only for an open connection. The certificate in `record` outlasts that, and any restart.

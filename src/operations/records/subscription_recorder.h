@@ -39,8 +39,12 @@ class SubscriptionRecorder {
   }
   // Call it several times a second. Only the region's leader marks silence.
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
+  // True if an open subscription is known only from other nodes' records.
+  bool has_unheard_subscription() const;
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
+  // The leader has the subscribers close their spans of delivery that began before `time`.
+  void set_split_time(WallTime time) { split_time_ = time; }
   void set_revocation_check(RevocationCheck is_revoked) { is_revoked_ = std::move(is_revoked); }
   void set_feed_check(FeedCheck is_recorded) { is_feed_recorded_ = std::move(is_recorded); }
 
@@ -75,6 +79,7 @@ class SubscriptionRecorder {
   void record_report(const ClockReading& time, Duration delay, const std::string& edge,
                      const ForwardedReport& forwarded, const DeliveryReport& report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
+  void request_split(const Record& record, const Subscription& subscription) const;
   void apply_changes(Instant now);
   std::optional<Instant> find_rights_end(const ClockReading& time, const NetworkConfig& config,
                                          const Record& record) const;
@@ -95,6 +100,7 @@ class SubscriptionRecorder {
   RecordQuota quota_;
   ShortageLog shortages_;
   Instant listen_time_ = kLongAgo;
+  WallTime split_time_;
   bool is_leader_ = false;
 };
 

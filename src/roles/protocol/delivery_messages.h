@@ -94,11 +94,12 @@ struct DeliveryAcknowledgement {
   static constexpr uint8_t kType = kFirstDeliveryMessageType + 1;
   PeerId peer{};  // The subscriber's connection at the edge.
   uint64_t subscription_id = 0;
-  uint32_t end_index = 0;  // The spans before it are recorded.
+  uint32_t end_index = 0;                 // The spans before it are recorded.
+  std::optional<uint32_t> split_index{};  // Requests the end of that span, if it is still the current one.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(peer, subscription_id, end_index);
+    visit(peer, subscription_id, end_index, split_index);
   }
 };
 

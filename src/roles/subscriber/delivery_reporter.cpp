@@ -94,6 +94,7 @@ bool DeliveryReporter::receive_message(Bytes message) {
   const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message);
   if (!acknowledgement || acknowledgement->subscription_id != subscription_id_) return false;
   std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index < acknowledgement->end_index; });
+  if (acknowledgement->split_index) split_index_ = acknowledgement->split_index;
   has_news_ |= acknowledgement->end_index == 0 || !closed_.empty();
   return true;
 }
@@ -329,7 +330,8 @@ void DeliveryReporter::update_state(Instant now) {
   const bool has_outlasted_edge =
       current_.state == DeliveryState::kNetwork && left_edges_.empty() && !suspension_reason_;
   const bool has_moved = (current_.state <= DeliveryState::kVenue || has_outlasted_edge) && current_.edge != edge_;
-  if (has_moved || now - acceptance_time_ - current_.start >= kMaxSpanDuration) start_span(now, current_.state);
+  if (has_moved || split_index_ == current_.index || now - acceptance_time_ - current_.start >= kMaxSpanDuration)
+    start_span(now, current_.state);
 }
 
 bool DeliveryReporter::is_summarizing(Instant now) const {

@@ -146,6 +146,7 @@ class DeliveryReporter final : public SuspensionListener {
   bool is_in_last_mile_gap_ = false;
   Instant report_time_ = kLongAgo;
   bool has_news_ = true;
+  std::optional<uint32_t> split_index_;  // Of the span whose end a gateway has last requested.
 
   bool has_signal_ = true;
   bool is_source_silent_ = false;

@@ -46,7 +46,59 @@ TEST_F(DeliveryViewTest, TheGapsOfAnEdgesRestartAreNoLossOfThatEdge) {
   run_for(4s);
   EXPECT_THAT(list_event_names(), ElementsAre("node_unreachable"));
   run_for(10s);  // They still lack packets.
-  EXPECT_THAT(list_event_names(), ElementsAre("node_unreachable", "edge_impaired"));
+  EXPECT_THAT(list_event_names(), ElementsAre("node_unreachable", "shared_loss"));
+}
+
+// The parameter is the downtime of all gateways of region b.
+class RegionRestartTest : public DeliveryViewTest, public testing::WithParamInterface<Duration> {
+ protected:
+  void run_publisher_alone(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) update_publishers();
+  }
+  void start_nodes() {
+    for (const NodeConfig& node : config_->nodes) {
+      if (!keepers_.contains(node.name)) start_node(node.name);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Downtimes, RegionRestartTest, testing::Values(3600ms, 4s, 7s, 20s));
+
+TEST_P(RegionRestartTest, NoViewIsCurrentAndWithoutAnOutageUntilTheSubscribersHaveReported) {
+  for (const char* gateway : {"b-gateway-0", "b-gateway-1"}) keepers_.erase(gateway);
+  run_for(GetParam());
+  subscribers_[1].is_reporting = false;
+  start_nodes();
+  for (const Instant end = now_ + 8s; now_ < end; run_for(kStep)) {
+    for (const char* viewer : {"a-gateway-0", "a-gateway-1", "b-gateway-0", "b-gateway-1"}) {
+      viewer_ = viewer;
+      const DeliveryView view = create_view();
+      ASSERT_TRUE(!view.is_current || view.counts.affected == 1) << viewer << " " << to_seconds(end - now_);
+    }
+  }
+  EXPECT_TRUE(create_view().is_current);
+}
+
+TEST_P(RegionRestartTest, TheHolderIsNeverNamedForItsLinksToEdgesThatWereDown) {
+  for (const char* viewer : {"a-gateway-0", "b-gateway-0"}) {
+    viewer_ = viewer;
+    keepers_.clear();
+    run_publisher_alone(config_->delay);
+    start_span(subscribers_[1], DeliveryState::kLastMile);
+    run_publisher_alone(GetParam());
+    start_nodes();
+    run_for(2s);
+    start_span(subscribers_[1], DeliveryState::kDelivering);
+    run_for(10s);
+  }
+  EXPECT_THAT(seen_outages_, ElementsAre("unknown: far"));
+}
+
+TEST_F(DeliveryViewTest, TheRestartOfOneOfTwoGatewaysLeavesOtherRegionsCurrent) {
+  for (const char* gateway : {"b-gateway-0", "b-gateway-1"}) {
+    start_node(gateway);
+    run_for(1500ms);
+    for (const Instant end = now_ + 8s; now_ < end; run_for(kStep)) ASSERT_TRUE(create_view().is_current) << gateway;
+  }
 }
 
 TEST_F(DeliveryViewTest, APublisherHasTimeToDialAnIngestThatHasRestarted) {

@@ -251,6 +251,22 @@ TEST_F(PublisherPairTest, TheTimeAfterTheEndIsUnknownWhileAStandbyWithInputIsLos
   EXPECT_NEAR(totals["off_air_seconds"], 17, 1);
 }
 
+TEST_F(PublisherPairTest, TheTimeAfterTheEndIsUnknownWhileAReplacedPublisherWithInputIsLost) {
+  publishers_[0].state = kLost;
+  publishers_[1].state = kSending;
+  publishers_[1].activity.run_id = 1;
+  run_for(10s);
+  EXPECT_THAT(create_view().lost_standby_feeds, IsEmpty());
+  publishers_[1].state = kStopped;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(20s);
+  EXPECT_EQ(create_network_view(*config_, {}, create_view())["feeds"][0]["state"], "unknown");
+  EXPECT_NEAR(create_report({.client = "far"})["clients"][0]["unknown_seconds"], 19.5, 0.6);
+  run_standby_to_exit(1);
+  EXPECT_EQ(create_network_view(*config_, {}, create_view())["feeds"][0]["state"], "off_air");
+}
+
 TEST_F(PublisherPairTest, AStandbyThatExitsInOrderLeavesNoDoubt) {
   run_standby_to_exit(2);
   end_feed();

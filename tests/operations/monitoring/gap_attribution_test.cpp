@@ -30,7 +30,7 @@ class GapAttributionTest : public DeliveryRecordsTest {
   json create_totals(const NetworkConfig& config) {
     std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_events({});
     records.insert(records.end(), spans_.begin(), spans_.end());
-    return create_delivery_report(config, records, {}, get_time().wall_time)["clients"][0];
+    return create_delivery_report(config, convert_records(records), {}, get_time().wall_time)["clients"][0];
   }
   // From 10 s to 40 s.
   void run_break() {
@@ -72,7 +72,113 @@ class GapAttributionTest : public DeliveryRecordsTest {
   std::vector<Record> spans_;
 };
 
-TEST_F(GapAttributionTest, ALossAtTheStartOfAMatchDoesNotMakeTheBreakAGap) {
+// These hold for the records of earlier releases too, which have rules of their own.
+class RecordFormatTest : public GapAttributionTest, public testing::WithParamInterface<bool> {
+ protected:
+  RecordFormatTest() { has_legacy_records_ = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(IsLegacy, RecordFormatTest, testing::Bool());
+
+// Where those rules differ, they give what was billed.
+class LegacyAttributionTest : public GapAttributionTest {
+ protected:
+  LegacyAttributionTest() { has_legacy_records_ = true; }
+};
+
+TEST_F(LegacyAttributionTest, ADelayThatIsLoweredJustBeforeAMatchAddsNoGap) {
+  set_delay(6s);
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(30s);
+  reload_config([](NetworkConfig& config) { config.delay = 2500ms; });
+  run_for(3s);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(30s);
+  add_span(kBetweenEpochs, 15s + 5s, 48s + 4500ms);
+  EXPECT_EQ(create_totals(*config_)["gaps"], 0);
+  spans_.back().duration += 4s;
+  EXPECT_EQ(create_totals(*config_)["gaps"], 1);
+}
+
+TEST_F(LegacyAttributionTest, ASilentEncoderExplainsNoMissedPacket) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1s);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 13s, 20s, 900);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 7);
+}
+
+TEST_F(LegacyAttributionTest, ABlackoutThatEndsWithASilenceIsTheVenues) {
+  run_for(2s);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_[0].state = PublisherState::kSending;
+  run_for(20s);
+  add_span(kNetwork, 12500ms, 17s);
+  EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 4.5);
+}
+
+TEST_F(LegacyAttributionTest, TheRecoveryAfterAPublisherRestartWithinASilenceIsTheVenues) {
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(1500ms);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 1}}};
+  run_for(20s);
+  add_span(kNetwork, 12s, 18s);
+  EXPECT_NEAR(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 6, 0.1);
+}
+
+// The last slot is at about 12.5 s. The other times of the last release stand for errors of the gateways' clocks.
+TEST_F(LegacyAttributionTest, AnOutageJustBeforeTheEndIsAGap) {
+  publishers_[0].activity.last_packet_time = now_ - RecordKeeper::kReviewInterval;
+  run_break();
+  Ledger& ledger = keepers_.at(viewer_).get_ledger();
+  for (Record declaration : ledger.select_events({})) {
+    if (declaration.event != EventKind::kFeedEnded) continue;
+    ++declaration.index;
+    declaration.position = StreamPosition{EpochId{1}, 1000};
+    ledger.merge(declaration);
+  }
+  for (const Duration release_time : {12000ms, 12500ms, 12900ms}) {
+    for (const DeliveryState state : {kNetwork, kBetweenEpochs}) {
+      for (const Sequence release_end : {999U, 1000U}) {
+        spans_.clear();
+        add_span(state, release_time, 20s);
+        spans_.back().position = StreamPosition{EpochId{1}, release_end};
+        const json totals = create_totals(*config_);
+        EXPECT_EQ(totals["gaps"], 1000 - release_end);
+        EXPECT_EQ(totals["gap_seconds_by_cause"]["network"], totals["gap_seconds"]);
+        EXPECT_LE(totals["gap_seconds"], 0.5);
+      }
+    }
+  }
+}
+
+TEST_F(LegacyAttributionTest, AShortEpochThatTheSubscriberNeverHeardOfIsOffAir) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(250ms);
+  publishers_ = {{"feed", PublisherState::kStopped, {.run_id = 1}}};
+  publishers_[0].activity.note_packets(now_ - 200ms, now_);
+  run_for(30s);
+  add_span(kNetwork, 12500ms, 30s);
+  EXPECT_EQ(create_totals(*config_)["gaps"], 0);
+}
+
+TEST_F(LegacyAttributionTest, AFailedLinkToOneEdgeIsTheHoldersUnlessThatEdgeWasImpaired) {
+  subscribers_[1].has_two_failed_edges = false;
+  start_span(subscribers_[1], kLastMile);
+  run_for(20s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("last_mile"));
+  keepers_.at(viewer_).get_ledger().merge({.series = {"", 1},
+                                           .status = RecordStatus::kFinal,
+                                           .event = EventKind::kEdgeImpaired,
+                                           .subject = "b-edge",
+                                           .region = "b",
+                                           .start = kStart + 11s,
+                                           .duration = 19s});
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+}
+
+TEST_P(RecordFormatTest, ALossAtTheStartOfAMatchDoesNotMakeTheBreakAGap) {
   run_break();
   add_span(kNetwork, 12500ms, 44s, 300);
   const json totals = create_totals(*config_);
@@ -81,13 +187,13 @@ TEST_F(GapAttributionTest, ALossAtTheStartOfAMatchDoesNotMakeTheBreakAGap) {
   EXPECT_EQ(totals["gap_packets"], 300);
 }
 
-TEST_F(GapAttributionTest, AnOutageAroundABreakCountsUpToTheLastSlotAndFromTheFirst) {
+TEST_P(RecordFormatTest, AnOutageAroundABreakCountsUpToTheLastSlotAndFromTheFirst) {
   run_break();
   add_span(kNetwork, 4s, 62500ms);
   EXPECT_NEAR(create_totals(*config_)["gap_seconds"], 8.5 + 20, 0.5);
 }
 
-TEST_F(GapAttributionTest, ALowerDelayDoesNotChangeThePast) {
+TEST_P(RecordFormatTest, ALowerDelayDoesNotChangeThePast) {
   NetworkConfig long_delay = *config_;
   long_delay.delay = 15s;
   for (auto& [name, keeper] : keepers_) keeper.set_config(std::make_shared<const NetworkConfig>(long_delay));
@@ -116,7 +222,7 @@ TEST_F(GapAttributionTest, ADelayThatIsLoweredJustBeforeAMatchAddsNoGap) {
   EXPECT_EQ(create_totals(*config_)["gaps"], 1);
 }
 
-TEST_F(GapAttributionTest, ADelayThatIsRaisedJustBeforeTheEndAddsNoGap) {
+TEST_P(RecordFormatTest, ADelayThatIsRaisedJustBeforeTheEndAddsNoGap) {
   reload_config([](NetworkConfig& config) { config.delay = 6s; });
   run_for(2s);
   publishers_[0].state = PublisherState::kStopped;
@@ -126,7 +232,7 @@ TEST_F(GapAttributionTest, ADelayThatIsRaisedJustBeforeTheEndAddsNoGap) {
   EXPECT_EQ(create_totals(*config_)["gaps"], 0);
 }
 
-TEST_F(GapAttributionTest, ARestartOfThePublisherTakesOnlyItsOwnSlotsFromABackboneCut) {
+TEST_P(RecordFormatTest, ARestartOfThePublisherTakesOnlyItsOwnSlotsFromABackboneCut) {
   is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'a' && to[0] != 'a'; };
   run_for(8s);
   publishers_[0].state = PublisherState::kLost;
@@ -141,7 +247,7 @@ TEST_F(GapAttributionTest, ARestartOfThePublisherTakesOnlyItsOwnSlotsFromABackbo
   EXPECT_NEAR(seconds["network"], 12.5, 0.5);
 }
 
-TEST_F(GapAttributionTest, ANewRegionDoesNotChangeThePast) {
+TEST_P(RecordFormatTest, ANewRegionDoesNotChangeThePast) {
   stop_region_b();
   run_for(20s);
   add_span(kLastMile, 12500ms, 30s);
@@ -150,7 +256,7 @@ TEST_F(GapAttributionTest, ANewRegionDoesNotChangeThePast) {
   EXPECT_EQ(create_totals(larger)["gap_seconds_by_cause"]["network"], 17.5);
 }
 
-TEST_F(GapAttributionTest, RemovingADeadRegionDoesNotChangeThePast) {
+TEST_P(RecordFormatTest, RemovingADeadRegionDoesNotChangeThePast) {
   stop_region_b();
   run_for(20s);
   const RecordQuery query{.to = get_time().wall_time, .client = "far"};
@@ -164,7 +270,7 @@ TEST_F(GapAttributionTest, RemovingADeadRegionDoesNotChangeThePast) {
   EXPECT_EQ(create_report(query)["clients"], totals);
 }
 
-TEST_F(GapAttributionTest, AddedNodesRegionsAndFeedsHaveNoEventsInThePast) {
+TEST_P(RecordFormatTest, AddedNodesRegionsAndFeedsHaveNoEventsInThePast) {
   run_for(20s);
   const RecordQuery query{.to = get_time().wall_time - 1s};
   keepers_.erase("a-ingest");
@@ -180,7 +286,7 @@ TEST_F(GapAttributionTest, AddedNodesRegionsAndFeedsHaveNoEventsInThePast) {
   EXPECT_EQ(create_report({})["events"].size(), 5);
 }
 
-TEST_F(GapAttributionTest, ARegionThatIsCutOffExplainsNoGapInAnother) {
+TEST_P(RecordFormatTest, ARegionThatIsCutOffExplainsNoGapInAnother) {
   is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'c' && to[0] != 'c'; };
   run_for(30s);
   is_cut_ = [](auto&, auto&) { return false; };
@@ -197,7 +303,7 @@ TEST_F(GapAttributionTest, ARegionThatDiesAfterACutOfItsDirectPathsIsAnOutage) {
   EXPECT_THAT(list_outages(), ElementsAre("network: far"));
 }
 
-TEST_F(GapAttributionTest, AnEventThatNobodyClosedExplainsNoLaterGap) {
+TEST_P(RecordFormatTest, AnEventThatNobodyClosedExplainsNoLaterGap) {
   add_span(kLastMile, 2s, 8s, 100);
   for (const char* region : {"b", "removed"}) {
     std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_events({});
@@ -208,11 +314,12 @@ TEST_F(GapAttributionTest, AnEventThatNobodyClosedExplainsNoLaterGap) {
                        .start = kStart - 72h,
                        .duration = 5s});
     records.push_back(spans_[0]);
-    EXPECT_EQ(create_delivery_report(*config_, records, {}, get_time().wall_time)["gaps"][0]["cause"], "last_mile");
+    EXPECT_EQ(create_delivery_report(*config_, convert_records(records), {}, get_time().wall_time)["gaps"][0]["cause"],
+              "last_mile");
   }
 }
 
-TEST_F(GapAttributionTest, AnEdgeThatReturnsAfterItsGatewayExplainsTheWholeGap) {
+TEST_P(RecordFormatTest, AnEdgeThatReturnsAfterItsGatewayExplainsTheWholeGap) {
   stop_region_b();
   run_for(10s);
   start_node("b-gateway-0");
@@ -232,7 +339,7 @@ TEST_F(GapAttributionTest, ASilentEncoderExplainsNoMissedPacket) {
   EXPECT_EQ(create_totals(*config_)["gap_seconds_by_cause"]["network"], 7);
 }
 
-TEST_F(GapAttributionTest, ASilentEncoderDuringAnotherFaultHasItsSlotsAndNoneOfTheMissedPackets) {
+TEST_P(RecordFormatTest, ASilentEncoderDuringAnotherFaultHasItsSlotsAndNoneOfTheMissedPackets) {
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(12s);
   publishers_[0].state = PublisherState::kSending;
@@ -247,7 +354,7 @@ TEST_F(GapAttributionTest, ASilentEncoderDuringAnotherFaultHasItsSlotsAndNoneOfT
   }
 }
 
-TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSpans) {
+TEST_P(RecordFormatTest, ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSpans) {
   run_for(6s);
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(1500ms);
@@ -259,7 +366,7 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromAGapOfSeveralSp
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
-TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTheSubscriberLeaves) {
+TEST_P(RecordFormatTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTheSubscriberLeaves) {
   run_for(6s);
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(1500ms);
@@ -269,7 +376,7 @@ TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromABlackoutThatTh
   EXPECT_LE(create_totals(*config_)["gap_seconds_by_cause"]["venue"], 2);
 }
 
-TEST_F(GapAttributionTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlackout) {
+TEST_P(RecordFormatTest, ASilentEncoderTakesOnlyItsOwnSlotsFromTheStartOfABlackout) {
   run_for(2s);
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(1500ms);
@@ -327,6 +434,49 @@ TEST_F(GapAttributionTest, AGatewayShowsAFeedThatItsConfigurationLacks) {
   const json feeds = create_network_view(*config_, {}, create_view())["feeds"];
   ASSERT_EQ(feeds.size(), 2);
   EXPECT_EQ(feeds[1]["name"], "new-feed");
+}
+
+class AddedVenueTest : public GapAttributionTest {
+ protected:
+  void SetUp() override {
+    GapAttributionTest::SetUp();
+    const std::shared_ptr<const NetworkConfig> old_config = config_;
+    reload_config([](NetworkConfig& config) {
+      config.nodes.push_back({"a-new-ingest", Role::kIngest, "a", "arena"});
+      config.feeds.push_back({"new-feed", "arena"});
+    });
+    keepers_.at("a-gateway-0").set_config(old_config);
+    ingest_name_ = "a-new-ingest";
+    publishers_.clear();
+    viewer_ = "b-gateway-0";
+    run_for(10s);
+  }
+  void start_match() {
+    start_node("a-new-ingest");
+    publishers_ = {{"new-feed", PublisherState::kSending}};
+    run_for(5s);
+  }
+  EventKind get_feed_event() { return create_view().feed_events["new-feed"]; }
+};
+
+TEST_F(AddedVenueTest, ALeaderThatHasMissedTheReloadRecordsEachStateOfItsFeed) {
+  EXPECT_EQ(get_feed_event(), EventKind::kOffAir);
+  start_match();
+  EXPECT_EQ(get_feed_event(), EventKind::kNone);
+  publishers_[0].state = PublisherState::kEncoderSilent;
+  run_for(5s);
+  EXPECT_EQ(get_feed_event(), EventKind::kEncoderSilent);
+  keepers_.erase("a-new-ingest");
+  run_for(30s);
+  EXPECT_EQ(get_feed_event(), EventKind::kVenueUnreachable);
+}
+
+TEST_F(AddedVenueTest, TheDeathOfTheOnlyGatewayThatKnowsItIsNoFaultOfTheVenue) {
+  start_match();
+  keepers_.erase("a-gateway-1");
+  run_for(30s);
+  const json report = create_report({.from = kStart + 25s, .feed = "new-feed"});
+  for (const json& event : report["events"]) EXPECT_THAT(event["event"], testing::AnyOf("off_air", "node_unreachable"));
 }
 
 TEST_F(GapAttributionTest, ALeaderRecordsTheSilentSubscriberOfAFeedThatItLacks) {
@@ -392,7 +542,7 @@ TEST_F(GapAttributionTest, ARestartedLeaderRecordsNoEventOfARemovedFeed) {
   EXPECT_EQ(count_events(), expected_count);
 }
 
-TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
+TEST_P(RecordFormatTest, AlternatingCausesAreOneGap) {
   for (int second = 0; second < 8; ++second)
     add_span(second % 2 == 0 ? kOutput : kHost, second * 1s, (second + 1) * 1s, 1);
   const json totals = create_totals(*config_);
@@ -400,7 +550,7 @@ TEST_F(GapAttributionTest, AlternatingCausesAreOneGap) {
   EXPECT_EQ(totals["gap_seconds_by_cause"]["output"], 4);
 }
 
-TEST_F(GapAttributionTest, ALeaderWithoutItsBackboneReliesOnItsSibling) {
+TEST_P(RecordFormatTest, ALeaderWithoutItsBackboneReliesOnItsSibling) {
   is_cut_ = [](const std::string& from, const std::string& to) { return from == "a-gateway-0" && to[0] != 'a'; };
   run_for(30s);
   EXPECT_THAT(seen_outages_, IsEmpty());
@@ -410,7 +560,7 @@ TEST_F(GapAttributionTest, ALeaderWithoutItsBackboneReliesOnItsSibling) {
   EXPECT_THAT(list_causes("far"), ElementsAre("unreported"));
 }
 
-TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworks) {
+TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworksOnlyIfTheEdgeLosesHeartbeats) {
   for (const char* client : {"second", "third"}) add_subscriber(client, "b-edge");
   run_for(2s);
   start_span(subscribers_[1], kLastMile);
@@ -418,6 +568,14 @@ TEST_F(GapAttributionTest, LossAtMostHoldersOfAnEdgeIsTheNetworks) {
   EXPECT_THAT(list_outages(), ElementsAre("last_mile: far"));
   for (const size_t index : {2, 3}) start_span(subscribers_[index], kLastMile);
   run_for(5s);
+  EXPECT_THAT(list_outages(), ElementsAre("unknown: far second third"));
+  const json report = create_report({.client = "second"});
+  EXPECT_EQ(report["clients"][0]["gap_seconds"], report["clients"][0]["unknown_seconds"]);
+  EXPECT_THAT(report["gaps"][0]["detail"].get<std::string>(), HasSubstr("most links between b-edge and"));
+  is_cut_ = [&](const std::string& from, const std::string&) {
+    return from == "b-edge" && random_.draw_fraction() < 0.4;
+  };
+  run_for(20s);
   EXPECT_THAT(list_outages(), ElementsAre("network: far second third"));
 }
 
@@ -436,10 +594,24 @@ TEST_P(TwoEdgesTest, HoldersThatHaveLostAWorkingEdgeTooDoNotShowAFaultOfTheirs) 
     start_span(subscribers_[index], kLastMile);
   }
   run_for(5s);
-  EXPECT_THAT(list_outages(), ElementsAre(GetParam() ? "last_mile: far second" : "network: far second"));
+  EXPECT_THAT(list_outages(), ElementsAre(GetParam() ? "last_mile: far second" : "unknown: far second"));
 }
 
-TEST_F(GapAttributionTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
+TEST_P(TwoEdgesTest, HoldersWhoseAccessLinksFailTogetherAreNotBilledToTheNetwork) {
+  add_subscriber("second", "b-edge");
+  for (const char* client : {"third", "fourth"}) add_subscriber(client, "b-edge-2");
+  run_for(2s);
+  for (const size_t index : {1, 2, 3, 4}) {
+    subscribers_[index].has_two_failed_edges = GetParam();
+    start_span(subscribers_[index], kLastMile);
+  }
+  run_for(10s);
+  for (const char* client : {"far", "second", "third", "fourth"})
+    EXPECT_THAT(list_causes(client), ElementsAre("unknown"));
+  EXPECT_THAT(seen_outages_, testing::Each(testing::Not(HasSubstr("network"))));
+}
+
+TEST_P(RecordFormatTest, ASilentEncoderBeforeTheEndIsNotOffAir) {
   publishers_[0].state = PublisherState::kEncoderSilent;
   run_for(2500ms);
   run_break();
@@ -467,7 +639,7 @@ TEST_F(GapAttributionTest, AnOutageJustBeforeTheEndIsAGap) {
   }
 }
 
-TEST_F(GapAttributionTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
+TEST_P(RecordFormatTest, AnEpochThatTheSubscriberNeverHeardOfIsTheNetworks) {
   run_break();
   publishers_ = {{"feed", PublisherState::kStopped, publishers_[0].activity}};
   run_for(10s);
@@ -490,7 +662,7 @@ TEST_F(GapAttributionTest, AShortEpochThatTheSubscriberNeverHeardOfIsAGap) {
   EXPECT_EQ(create_totals(*config_)["gaps"], 1);
 }
 
-TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
+TEST_P(RecordFormatTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
   set_delay(600ms);
   is_cut_ = [](const std::string& from, const std::string&) { return from == "b-edge"; };
   run_for(600ms);
@@ -505,7 +677,7 @@ TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeBelowItsTimeoutExplainsAGap) {
   EXPECT_THAT(list_causes("far"), ElementsAre("network", "last_mile"));
 }
 
-TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeDuringAPauseOfTheLeaderExplainsAGap) {
+TEST_P(RecordFormatTest, AnInterruptionOfAnEdgeDuringAPauseOfTheLeaderExplainsAGap) {
   set_delay(600ms);
   auto leader = keepers_.extract("b-gateway-0");
   is_cut_ = [](const std::string& from, const std::string&) { return from == "b-edge"; };
@@ -520,7 +692,7 @@ TEST_F(GapAttributionTest, AnInterruptionOfAnEdgeDuringAPauseOfTheLeaderExplains
   EXPECT_THAT(list_causes("far"), ElementsAre("network"));
 }
 
-TEST_F(GapAttributionTest, ACutOfTheSecondGatewayExplainsNoGap) {
+TEST_P(RecordFormatTest, ACutOfTheSecondGatewayExplainsNoGap) {
   set_delay(600ms);
   is_cut_ = [](const std::string& from, const std::string&) { return from == "b-gateway-1"; };
   run_for(600ms);
@@ -532,7 +704,7 @@ TEST_F(GapAttributionTest, ACutOfTheSecondGatewayExplainsNoGap) {
   EXPECT_THAT(list_causes("far"), ElementsAre("last_mile"));
 }
 
-TEST_F(GapAttributionTest, ALossyEdgeIsNotBlamedOnItsOnlyHolder) {
+TEST_P(RecordFormatTest, ALossyEdgeIsNotBlamedOnItsOnlyHolder) {
   is_cut_ = [&](const std::string& from, const std::string&) {
     return from == "b-edge" && random_.draw_fraction() < 0.4;
   };
@@ -641,7 +813,7 @@ TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFault) {
 }
 
 // The subscriber reports before the ingests' timeout has expired.
-TEST_F(GapAttributionTest, ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay) {
+TEST_P(RecordFormatTest, ADeadVenueIsNeverShownAsTheNetworksFaultAtAShortDelay) {
   set_delay(500ms);
   stop_ingest();
   EXPECT_THAT(seen_outages_, ElementsAre("unknown: far", "venue: far"));

@@ -26,6 +26,19 @@ class RecordCompletenessTest : public DeliveryRecordsTest {
       }
     }
   }
+  // Region b reaches no other for `duration`, in which a subscription begins and ends. Returns what a gateway spools.
+  std::vector<Record> run_isolated_subscription(Duration duration) {
+    is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'b' && to[0] != 'b'; };
+    run_for(1s);
+    forward_report({"brief", "b-edge", 9}, encode_message(DeliveryReport{
+                                               9, "feed", 1s, true, {{0, DeliveryState::kDelivering, 0s, 1s, "", 7}}}));
+    run_for(duration);
+    return keepers_.at("b-gateway-1").get_archive_contact().take_unarchived_records();
+  }
+  void restart_gateways() {
+    for (const char* name : {"b-gateway-0", "b-gateway-1"}) start_node(name);
+    is_cut_ = [](auto&, auto&) { return false; };
+  }
   size_t count_loss_records() {
     return std::ranges::count(keepers_.at("a-archive").get_ledger().select_events({}), EventKind::kRecordsLost,
                               &Record::event);
@@ -53,6 +66,99 @@ TEST_F(RecordCompletenessTest, ARegionThatEvictsUnarchivedRecordsRecordsTheirLos
   EXPECT_LE(find_archive_complete_time(), cut_time);
   EXPECT_LE(find_archive_complete_time(cut_time + 30min), cut_time + 30min);
   EXPECT_GT(find_archive_complete_time(cut_time + 90min), cut_time + 25h);
+}
+
+TEST_F(RecordCompletenessTest, GatewaysThatLoseUnarchivedRecordsWithTheirSpoolsAreContradictedByAWitness) {
+  const WallTime cut_time = get_time().wall_time;
+  const std::vector<Record> spooled_records = run_isolated_subscription(20min);
+  restart_gateways();
+  run_for(10s);
+  EXPECT_LE(find_archive_complete_time(), cut_time);
+  EXPECT_LE(find_archive_complete_time(cut_time + 19min), cut_time + 19min);
+  EXPECT_GT(find_archive_complete_time(cut_time + 20min + 1s), cut_time + 20min + 1s);
+  EXPECT_THAT(create_report({})["events"].dump(), HasSubstr("records of region b are lost"));
+
+  // A spool turns up later.
+  keepers_.at("b-gateway-1").get_archive_contact().restore_records(spooled_records, get_time().wall_time);
+  run_for(10s);
+  EXPECT_GT(find_archive_complete_time(), cut_time + 20min);
+}
+
+TEST_F(RecordCompletenessTest, AHoleInASubscriptionsSpansIsALossOnlyAtAnInterruptionOfItsRegion) {
+  // The subscriber repeats its last two closed spans.
+  const auto run_short_spans = [&](Subscriber& subscriber, bool is_reporting) {
+    subscriber.is_reporting = is_reporting;
+    for (const DeliveryState state : {DeliveryState::kHost, DeliveryState::kOutput, DeliveryState::kDelivering}) {
+      run_for(1s);
+      start_span(subscriber, state);
+    }
+    subscriber.is_reporting = true;
+  };
+  run_short_spans(subscribers_[0], false);
+  run_for(30s);
+  const WallTime cut_time = get_time().wall_time;
+  EXPECT_GT(find_archive_complete_time(), cut_time - 5s);
+  is_cut_ = [](const std::string& from, const std::string& to) { return from[0] == 'b' && to[0] != 'b'; };
+  run_short_spans(subscribers_[1], true);
+  restart_gateways();
+  start_node("b-edge");
+  run_for(30s);
+  EXPECT_LE(find_archive_complete_time(), cut_time);
+  EXPECT_GT(find_archive_complete_time(cut_time + 5s), cut_time + 25s);
+}
+
+TEST_F(RecordCompletenessTest, ARegionThatRestartsWithoutAnArchiveRestoresItsSpoolAtAnyAge) {
+  const std::vector<Record> spooled_records = run_isolated_subscription(20s);
+  now_ += 48h;
+  restart_gateways();
+  start_node("b-edge");
+  ArchiveContact& contact = keepers_.at("b-gateway-1").get_archive_contact();
+  contact.restore_records(spooled_records, get_time().wall_time);
+  run_for(30s);
+  EXPECT_EQ(create_report({.client = "brief"})["clients"][0]["released_packets"], 7);
+  EXPECT_TRUE(contact.is_spooling());
+  run_for(1min);
+  EXPECT_FALSE(contact.is_spooling());
+}
+
+TEST_F(RecordCompletenessTest, ARestartOfGatewaysThatReachAnArchiveSpoolsAndLosesNothing) {
+  EXPECT_FALSE(keepers_.at("b-gateway-0").get_archive_contact().is_spooling());
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) keepers_.erase(name);
+  run_for(30s);
+  restart_gateways();
+  run_for(10s);
+  EXPECT_GT(find_archive_complete_time(), kStart + 45s);
+  EXPECT_FALSE(keepers_.at("b-gateway-0").get_archive_contact().is_spooling());
+}
+
+TEST_F(RecordCompletenessTest, AWitnessForgetsAPeriodOnceItIsArchived) {
+  run_isolated_subscription(20s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  const auto is_witness_sending = [&] {
+    for (const Instant end = now_ + 2s; now_ < end; run_for(kStep)) {
+      for (const Message& message : messages_) {
+        if (message.sender == "b-edge" && message.bytes.at(0) == UnarchivedPeriods::kType) return true;
+      }
+    }
+    return false;
+  };
+  run_for(30s);
+  EXPECT_TRUE(is_witness_sending());
+  run_for(40s);
+  EXPECT_FALSE(is_witness_sending());
+  EXPECT_GT(find_archive_complete_time(), kStart + 90s);
+}
+
+TEST(SplitRequests, FrequentRequestsAreServedAtALimitedRate) {
+  SplitRequests requests;
+  std::set<WallTime> split_times;
+  for (WallTime now = kStart; now < kStart + 1h; now += 10s) {
+    requests.request_split(now - 1s, now);
+    requests.request_split(now + 1h, now);
+    split_times.insert(requests.update_split_time(now));
+  }
+  EXPECT_EQ(split_times.size(), 4 + 12);
+  EXPECT_EQ(requests.update_split_time(kStart + 70min), kStart + 1h - 11s);
 }
 
 TEST_F(RecordCompletenessTest, AShorterCutLosesNoRecord) {

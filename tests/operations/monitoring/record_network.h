@@ -187,7 +187,7 @@ class DeliveryRecordsTest : public testing::Test {
       for (auto& [name, keeper] : keepers_) {
         keeper.review_supply(now_, {get_node_status(name), now_, name == overloaded_node_});
         keeper.review(get_time(),
-                      name == "a-ingest"    ? publishers_
+                      name == ingest_name_  ? publishers_
                       : name == "c-archive" ? archive_publishers_
                                             : std::vector<PublisherStatus>{},
                       false, links_[name]);
@@ -206,8 +206,19 @@ class DeliveryRecordsTest : public testing::Test {
       outages.push_back(fmt::format("{}: {}", get_outcome_name(outage.cause), fmt::join(outage.clients, " ")));
     return outages;
   }
+  // With `has_legacy_records_`, as the files of an earlier release have them.
+  std::vector<Record> convert_records(std::vector<Record> records) const {
+    if (!has_legacy_records_) return records;
+    std::erase_if(records, [](const Record& record) { return record.event > EventKind::kPathDown; });
+    for (Record& record : records) {
+      record.is_legacy = true;
+      record.is_confirmed = false;
+      record.start_anchor = record.end_anchor = std::nullopt;
+    }
+    return records;
+  }
   json create_report(const RecordQuery& query) {
-    const std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_records(query);
+    const std::vector<Record> records = convert_records(keepers_.at(viewer_).get_ledger().select_records(query));
     return create_delivery_report(*config_, records, query, get_time().wall_time);
   }
   std::vector<std::string> list_causes(const std::string& client) {
@@ -217,7 +228,8 @@ class DeliveryRecordsTest : public testing::Test {
     return causes;
   }
 
-  std::vector<NodeConfig> extra_nodes_;  // A derived fixture sets them in its constructor.
+  std::vector<NodeConfig> extra_nodes_;   // A derived fixture sets them in its constructor.
+  std::string ingest_name_ = "a-ingest";  // That has `publishers_`.
   std::string viewer_ = "a-gateway-1";
   Instant now_;
   Random random_{1};
@@ -231,6 +243,7 @@ class DeliveryRecordsTest : public testing::Test {
   std::string overloaded_node_;
   std::vector<Message> messages_;
   double loss_fraction_ = 0;
+  bool has_legacy_records_ = false;
   std::function<bool(const std::string&, const std::string&)> is_cut_ = [](auto&, auto&) { return false; };
   std::vector<PublisherStatus> archive_publishers_;  // Of the extra node c-archive.
   std::set<std::string> seen_outages_;

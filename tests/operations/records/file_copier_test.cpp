@@ -259,6 +259,31 @@ TEST_F(FileCopierTest, AnArchiveThatMissedTheRecordsRepairsNoDamagedFile) {
   EXPECT_TRUE(has_reader_error("a") && has_reader_error("b") && has_reader_error("c"));
 }
 
+// The parameter is true if the archive "c" has recorded the time of the damaged bytes.
+class DamagedTailTest : public FileCopierTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasIntactCopy, DamagedTailTest, testing::Bool());
+
+TEST_P(DamagedTailTest, AnArchiveThatWasDownExactlyDuringTheDamagedBytesRepairsNothing) {
+  Record activity{.event = EventKind::kRegionActive, .subject = "a", .start = kNoon - 72h, .duration = 1min};
+  for (const auto& [name, archive] : archives_) ASSERT_TRUE(archive->files.append_records({&activity, 1}));
+  const std::string file_name = format_record_file_name(activity.start);
+  const fs::path path = directory_ / "b" / file_name;
+  const uintmax_t common_size = fs::file_size(path);
+  activity.duration += 30s;
+  for (const std::string name : {"b", "c"}) {
+    if (name == "c" && !GetParam()) continue;
+    append_records(name, -3, 0, 10);
+    ASSERT_TRUE(archives_.at(name)->files.append_records({&activity, 1}));
+  }
+  const uintmax_t size = fs::file_size(path);
+  fs::resize_file(path, common_size);
+  fs::resize_file(path, size);
+  for (const char* name : {"a", "b", "c"}) start_archive(name);
+  archives_.at("b")->copier.value().repair_file(config_, file_name);
+  run_for(10s);
+  for (const char* name : {"a", "b", "c"}) EXPECT_EQ(has_reader_error(name), !GetParam()) << name;
+}
+
 TEST_F(FileCopierTest, AStaleCopyCompletesNoNewDiskBeforeOrAfterADamagedOne) {
   for (const auto& [damaged, stale] : {std::pair{"b", "c"}, {"c", "b"}}) {
     fs::remove_all(directory_);

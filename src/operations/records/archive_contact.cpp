@@ -1,0 +1,71 @@
+#include "operations/records/archive_contact.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace feedrelay {
+namespace {
+
+// Suffices for the largest ledger.
+constexpr Duration kBacklogCopyTime = 1min;
+
+}  // namespace
+
+WallTime find_archive_contact_time(const Ledger& ledger, const NetworkConfig& config) {
+  std::set<std::string_view> unreachable_nodes;
+  std::map<std::string_view, WallTime> activity_ends;
+  for (const auto& [series, record] : ledger.get_current_records()) {
+    if (!record->is_event()) break;
+    if (record->event == EventKind::kNodeUnreachable) unreachable_nodes.insert(record->subject);
+    if (record->event == EventKind::kRegionActive)
+      activity_ends[record->subject] = std::max(activity_ends[record->subject], record->get_end());
+  }
+  WallTime time;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kArchive && !unreachable_nodes.contains(node.name))
+      time = std::max(time, activity_ends[node.region]);
+  }
+  return time;
+}
+
+void ArchiveContact::restore_records(const std::vector<Record>& records, WallTime now) {
+  if (records.empty()) return;
+  // Ledgers expire in the order of their changes, so this empty period keeps older records in each one on their route.
+  ledger_.merge({.series = {.id = mix_bits(hash_text(region_) + static_cast<uint64_t>(now.time_since_epoch() / 1ns))},
+                 .status = RecordStatus::kFinal,
+                 .event = EventKind::kRecordingWitnessed,
+                 .subject = region_,
+                 .region = region_,
+                 .start = now});
+  for (const Record& record : records) ledger_.merge(record);
+  saved_change_ = pending_change_ = ledger_.get_last_change();
+  is_spooling_ = has_restored_records_ = true;
+}
+
+void ArchiveContact::review(const ClockReading& time, const NetworkConfig& config) {
+  if (time.now - std::exchange(review_time_, time.now) > kNodeTimeout) first_review_time_ = time.now;
+  const bool has_archive = std::ranges::count(config.nodes, Role::kArchive, &NodeConfig::role) > 0;
+  if (has_archive && time.wall_time - find_archive_contact_time(ledger_, config) > kTimeout) loss_time_ = time.now;
+  // In a network that is starting, the first activities have yet to be copied.
+  is_lost_ = loss_time_ == time.now && time.now - first_review_time_ > kRegionCheckpointInterval;
+  is_settled_ = time.now - std::max(loss_time_, first_review_time_) > kBacklogCopyTime;
+  is_spooling_ = is_lost_ || (is_spooling_ && !is_settled_);
+  has_restored_records_ &= is_spooling_;
+  if (is_spooling_ || time.now - pending_change_time_ < 2 * kTimeout) return;
+  saved_change_ = std::max(saved_change_, std::exchange(pending_change_, ledger_.get_last_change()));
+  pending_change_time_ = time.now;
+}
+
+std::vector<Record> ArchiveContact::take_unarchived_records() {
+  std::vector<Record> records;
+  if (!is_spooling_) return records;
+  ledger_.visit_changes(saved_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+    if (record.region == region_) records.push_back(record);
+    return true;
+  });
+  saved_change_ = ledger_.get_last_change();
+  return records;
+}
+
+}  // namespace feedrelay
