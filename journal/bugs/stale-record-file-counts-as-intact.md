@@ -17,4 +17,4 @@ stricter than a comparison of periods. A damaged copy that adds old records also
 
 **Tests.** `AnArchiveThatMissedTheRecordsRepairsNoDamagedFile`, `AStaleCopyCompletesNoNewDisk…`.
 
-**Later.** [Activity files](../unarchived-records.md) remove that limit for the files of this release.
+**Later.** [Activity files](../unarchived-records.md) remove that limit for each file that was intact at the upgrade and has activity records.

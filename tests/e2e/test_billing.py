@@ -57,6 +57,17 @@ def test_records_of_commit_7e57dec_keep_their_totals_and_causes(network):
         assert {client["unknown_seconds"] for client in report["clients"]} == {0}
 
 
+def test_an_archive_creates_the_activity_files_of_stored_days(network):
+    [sample_path, *_] = sorted((SAMPLES_DIRECTORY / "records-7e57dec").glob("*.records"))
+    directory = network.directory / "archive-east.data"
+    (directory / "delivery").mkdir(parents=True)
+    shutil.copy(sample_path, directory / "delivery/2020-01-01.records")
+    network.start_nodes("archive-east", "gateway-east")
+    path = directory / "delivery-activity/2020-01-01.records"
+    wait_until(lambda: path.exists() and b"gateway-west" in path.read_bytes(), "the file has the stored activity")
+    assert b"feed-0" in sample_path.read_bytes() and b"feed-0" not in path.read_bytes()
+
+
 def test_a_killed_duplicate_subscriber_ends_and_is_no_gap(network, live_feed):
     network.start_nodes()
     live_feed.start()

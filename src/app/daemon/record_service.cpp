@@ -246,6 +246,7 @@ void RecordService::run_writer(const std::stop_token& stop) {
   FileCopier copier(*files_, *config, node_name_, read_wall_clock(), Random::draw_system_seed(),
                     [this](const ArchiveEnvelope& envelope) { route_envelope(node_name_, envelope); });
   coverage_tracker_.read_files(*files_, *config);
+  std::vector<std::string> names_without_activity = files_->list_names_without_activity();
   Instant write_time = read_monotonic_clock() + kWriteInterval;
   do {
     const Instant deadline = std::min(write_time, copier.poll(read_monotonic_clock(), *config));
@@ -270,6 +271,12 @@ void RecordService::run_writer(const std::stop_token& stop) {
     if (!damaged_name.empty()) copier.repair_file(*config, damaged_name);
     for (const ArchiveEnvelope& envelope : envelopes) copier.receive_envelope(read_monotonic_clock(), envelope);
     if (read_monotonic_clock() < write_time) continue;
+    // One file at a time, so that a long history does not hold up the writes.
+    if (has_reached_gateway && !names_without_activity.empty()) {
+      if (const Result<> created = files_->create_activity_file(names_without_activity.back()); !created)
+        spdlog::warn("cannot create an activity file: {}", created.error().message);
+      names_without_activity.pop_back();
+    }
     write_changes(*config, copier);
     write_time = read_monotonic_clock() + kWriteInterval;
   } while (!stop.stop_requested());

@@ -75,6 +75,26 @@ fs::path RecordFiles::get_activity_path(const std::string& name) const {
   return fs::path(directory_).concat("-activity") / name;
 }
 
+std::vector<std::string> RecordFiles::list_names_without_activity() const {
+  std::vector<std::string> names = list_file_names().value_or(std::vector<std::string>{});
+  std::erase_if(names, [this](const std::string& name) {
+    std::error_code error;
+    return fs::exists(get_activity_path(name), error);
+  });
+  return names;
+}
+
+Result<> RecordFiles::create_activity_file(const std::string& name) {
+  Ledger activities;
+  RecordReader reader({directory_ / name}, {});
+  while (const std::optional<std::vector<Record>> records = reader.read_part()) {
+    for (const Record& record : *records) {
+      if (record.event == EventKind::kRegionActive) activities.merge(record);
+    }
+  }
+  return append_to_file(get_activity_path(name), activities.select_records({}), kMinActivityCompactionGain);
+}
+
 Result<> RecordFiles::append_activities(const std::string& name, std::span<const Record> records) {
   std::vector<Record> activities;
   std::ranges::copy_if(records, std::back_inserter(activities),

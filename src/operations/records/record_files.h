@@ -49,6 +49,10 @@ class RecordFiles {
   // That file repeats the EventKind::kRegionActive records of the file `name`, and so shows which times a damaged one
   // had.
   std::filesystem::path get_activity_path(const std::string& name) const;
+  // The files that have none, as those of earlier releases. Sorted.
+  std::vector<std::string> list_names_without_activity() const;
+  // Adds what is readable of the file `name` to it. Call it on the thread of append_records.
+  Result<> create_activity_file(const std::string& name);
   // Adds those among `records` to it. Call it on the thread of append_records.
   Result<> append_activities(const std::string& name, std::span<const Record> records);
 
