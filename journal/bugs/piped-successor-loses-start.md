@@ -16,4 +16,5 @@ Without that time, 0.4 s without a reply still lost the start, as the independen
 **Limit.** A pipe is still read if no ingest has replied within 200 ms of the start, or later for about 2 s.
 
 **Since then** such input is always saved, with the role `pending`, and a replay returns it or names it with status 4. Before, it was discarded if the
-acceptance came within 500 ms. Test: `test_a_replay_has_or_names_the_start_of_a_pipe_that_was_read_before_any_ingest_replied`.
+acceptance came within 500 ms. Later it was also made to air, after the predecessor's end and 15% faster, as far as the publisher's history of 1.5 delays has it.
+Test: `test_a_pipe_that_was_read_before_any_ingest_replied_airs_whole`.

@@ -18,4 +18,4 @@ A's disk and all that C has ever received are the same in both, even if C never 
 | Tie the manifest to its inode and birth time | Detects `cp`, and no snapshot |
 | A counter outside the disk | A virtual machine's snapshot restores it too |
 
-**Test.** `ReplayQuorum.ARestartWhileAnotherArchiveIsDownLeavesAReplayComplete` is expected to fail. Removing B from `network.toml` ends the doubt. See also [saving-and-vouching.md](../saving-and-vouching.md#vouching).
+**Test.** `ReplayQuorum.AnArchiveThatRestartsWhileAnotherIsDownCannotVouchForItsDisk` runs both histories, and expects status 4 in each. Removing B from `network.toml` ends the doubt. See also [saving-and-vouching.md](../saving-and-vouching.md#vouching).

@@ -1,6 +1,6 @@
 // Seeded sequences of crashes, partitions, disk faults, deletions and replays, checked against a model. At most one
 // disk has lost data at any time.
-#include "tests/archive/test_deletion.h"
+#include "tests/archive/test_cluster.h"
 
 namespace feedrelay {
 namespace {
@@ -94,8 +94,6 @@ class FaultRun {
     }
     heal();
     const bool is_drained = cluster_.wait_until_saved(20s);
-    // The test's timestamps fall behind the clocks, so the deletions withhold later packets.
-    if (has_deletions_) release_holds(cluster_);
     const ReplayRecord replay = cluster_.replay();
     if (!ignores_syncs_) {
       EXPECT_TRUE(is_drained);
@@ -211,11 +209,22 @@ class FaultRun {
     cluster_.archives_hidden_from_client.clear();
   }
 
+  // The timestamps follow the sequence numbers, so they stand still between the calls of publish_for. The archives'
+  // clocks do too, and the operator's is behind them, so that the hold ends exactly before the next packet.
+  DeletionResult delete_packets(const Selection& selection) {
+    const WallTime time = cluster_.get_next_timestamp();
+    cluster_.archive_time = time;
+    cluster_.operator_clock_error = time - (kTestStartWallTime + cluster_.network.get_time().time_since_epoch()) - 20s;
+    DeletionResult result = cluster_.delete_packets(selection);
+    cluster_.archive_time.reset();
+    return result;
+  }
+
   // A deletion that fails may still take effect.
   void check_deletion(const Selection& selection) {
     const EpochRanges saved = cluster_.saved;
     add_packets(possibly_deleted_, select_packets(cluster_.published, selection));
-    if (cluster_.delete_packets(selection).error) return;
+    if (delete_packets(selection).error) return;
     add_packets(deleted_, select_packets(saved, selection));
     ++counts_.deletions;
   }

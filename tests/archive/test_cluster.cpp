@@ -85,7 +85,8 @@ void TestCluster::start_archive(size_t index) {
       [&host](Instant, const std::vector<std::string>& feeds) { host.is_recording = !feeds.empty(); }, 400'000,
       ArchiveOptions{}.scrub_rate, max_epochs_per_feed, host.disk_ids};
   Environment environment = make_host_environment(*host.host, host.credentials);
-  environment.read_host_clock = [&host, offset = environment.get_start_offset()] {
+  environment.read_host_clock = [this, &host, offset = environment.get_start_offset()] {
+    if (archive_time) return HostClock{archive_time->time_since_epoch() - network.get_time().time_since_epoch()};
     return HostClock{offset + host.clock_error};
   };
   environment.start_wall_time += host.clock_error;

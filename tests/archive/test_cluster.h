@@ -69,6 +69,7 @@ class TestCluster {
   // Starts the next epoch, with the earlier spool. Sequence numbers go on, because timestamps follow from them.
   void start_publisher(const Grant& grant = {{"*"}}, uint64_t max_spool_bytes = SaverOptions{}.max_spool_bytes);
   void kill_publisher();
+  WallTime get_next_timestamp() const { return get_recorded_timestamp(next_sequence_); }
   // Publishes one packet per kRecordingPacketInterval, if the publisher runs.
   void publish_for(Duration duration);
   void run_for(Duration duration);
@@ -99,10 +100,11 @@ class TestCluster {
   EpochId epoch{};
   EpochRanges published;
   EpochRanges saved;
-  bool is_publisher_cut_off = false;  // From the archives and from the live path.
-  double loss_fraction = 0;           // Of bulk datagrams.
-  double live_loss_fraction = 0;      // For good.
-  Duration operator_clock_error{};    // During a deletion.
+  bool is_publisher_cut_off = false;     // From the archives and from the live path.
+  double loss_fraction = 0;              // Of bulk datagrams.
+  double live_loss_fraction = 0;         // For good.
+  Duration operator_clock_error{};       // During a deletion.
+  std::optional<WallTime> archive_time;  // While it is set, the archives' wall clocks stand still at it.
   uint64_t sent_bytes = 0;
   std::set<size_t> archives_hidden_from_client;
   std::set<size_t> archives_hidden_from_publisher;

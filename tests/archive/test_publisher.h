@@ -36,6 +36,7 @@ class TestPublisher {
   }
   // The record of `epoch`, for its link, role and encoder switches.
   EpochRecord& get_record() { return publication_->epochs[epoch]; }
+  PublicationState& get_publication() { return *publication_; }
   const std::optional<SpoolHistory>& get_spool_history() const { return publication_->spool_history; }
   bool is_running() const { return saver_ != nullptr; }
   bool is_drained() const { return saver_->is_drained(); }
@@ -64,6 +65,7 @@ class TestPublisher {
 struct PayloadRecord final : ReplayListener {
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override;
   void on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) override { gaps[epoch].add(range); }
+  void on_filled(EpochId epoch, SequenceRange range) override { filled[epoch].add(range); }
   void on_source(const PacketHeader& header, const ReplaySource& source) override {
     sources.emplace_back(header.epoch, source);
   }
@@ -82,6 +84,7 @@ struct PayloadRecord final : ReplayListener {
   std::vector<WallTime> timestamps;
   size_t keyframe_count = 0;
   EpochRanges gaps;
+  EpochRanges filled;
   EpochRanges withheld;
   std::vector<std::pair<EpochId, ReplaySource>> sources;
   std::vector<size_t> discontinuities;  // Indexes into `payloads`.

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from local_network import FEEDRELAY, read_events, wait_until
-from media_tools import encode_clip
+from media_tools import encode_clip, split_bytes
 
 INGESTS = ["ingest-1", "ingest-2"]
 PACKET_INTERVAL_S = 0.004
@@ -132,9 +132,10 @@ def test_a_replay_reports_two_publishers_that_aired_in_a_partition(network, venu
     assert alternate["epoch"] == venue.read_events("second", "saved")[-1]["epoch"]
 
 
-def test_a_replay_has_or_names_the_start_of_a_pipe_that_was_read_before_any_ingest_replied(network, venue):
+def test_a_pipe_that_was_read_before_any_ingest_replied_airs_whole(network, venue):
     clip = encode_clip(network.directory / "clip.ts", duration_s=3).read_bytes()
     network.start_nodes()
+    venue.start_subscriber()
     venue.start_publisher("first")
     venue.send_input(0.5, "first")
     for ingest in INGESTS:
@@ -149,15 +150,50 @@ def test_a_replay_has_or_names_the_start_of_a_pipe_that_was_read_before_any_inge
             network.processes[ingest].send_signal(signal.SIGCONT)
         assert [network.processes[name].wait(30) for name in PORTS] == [0, 0]
 
-    status, replayed = venue.run_replay()
-    assert replayed.endswith(clip[-len(clip) // 2 :])
-    if not replayed.endswith(clip):
-        assert status == 4
-        alternate = venue.read_events("replay", "alternate")[0]
-        path = network.directory / "alternate.ts"
-        selection = ["--epoch", str(alternate["epoch"]), "--output", path]
-        subprocess.run([FEEDRELAY, "replay", "--profile", venue.holder, "--feed", "feed-0", *selection], timeout=60)
-        assert path.read_bytes()[:13160] == clip[:13160]
+    assert venue.run_replay() == (0, b"".join(venue.sent["first"]) + clip)
+    wait_until(lambda: (network.directory / "live").read_bytes().endswith(clip), "the whole clip is released")
+
+
+def test_a_replay_waits_for_a_standby_that_has_reached_only_the_ingests(network, venue):
+    network.start_nodes()
+    venue.start_publisher("first")
+    profile = network.directory / "no-archives.toml"
+    tables = re.split(r"(?m)^(?=\[)", venue.profile.read_text())
+    # Nothing listens on the ports that the standby takes for the archives'.
+    profile.write_text("".join(re.sub(r':\d+"', ':7999"', text) if "[[archives]]" in text else text for text in tables))
+    profile.chmod(0o600)
+    venue.start_publisher("second", "--standby", profile=profile)
+    venue.send_input(1.5, "first", "second", is_same_stream=True)
+    network.stop_process("second", signal.SIGKILL)
+    time.sleep(1)
+    venue.send_input(0.5, "first")
+    assert network.stop_process("first") == 0
+    assert venue.run_replay() == (4, b"".join(venue.sent["first"]))
+    [incomplete] = venue.read_events("replay", "incomplete")
+    assert len(incomplete["open_epochs"]) == 1
+
+    (network.directory / "second.jsonl").unlink()
+    venue.start_publisher("second", "--standby")
+    assert network.stop_process("second") == 0
+    assert venue.run_replay() == (0, b"".join(venue.sent["first"]))
+    assert venue.read_events("replay", "complete")[0]["open_epochs"] == []
+
+
+def test_the_restart_of_a_padded_stream_is_a_new_stream(network, venue):
+    null_datagram = (b"\x47\x1f\xff\x10" + b"\xff" * 184) * 7
+    datagrams = split_bytes(encode_clip(network.directory / "clip.ts", duration_s=5).read_bytes())
+    network.start_nodes()
+    venue.start_subscriber()
+    for part in (datagrams[:250], datagrams[500:750]):
+        (network.directory / "first.jsonl").unlink(missing_ok=True)
+        venue.start_publisher("first")
+        for datagram in part:
+            for payload in (null_datagram, datagram, null_datagram):
+                venue.sender.sendto(payload, (network.host, PORTS["first"]))
+            time.sleep(PACKET_INTERVAL_S)
+        assert network.stop_process("first") == 0
+    wait_until(lambda: venue.read_events("subscriber", "epoch_changed"), "the epoch has changed")
+    assert [event["join"] for event in venue.read_events("subscriber", "epoch_changed")] == ["new_stream"]
 
 
 def test_epoch_changed_tells_whether_the_previous_publisher_named_its_last_packet(network, venue):

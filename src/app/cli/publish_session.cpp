@@ -74,11 +74,11 @@ void write_input_status(const InputGroupStatus& status, const StatusSection& sec
 
 }  // namespace
 
-PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network,
+PublishSession::PublishSession(ClientSetup& setup, const InputGroupOptions& inputs, ClientNetwork& network,
                                bool starts_as_standby)
     : setup_(setup),
       network_(network.get_udp_network()),
-      inputs_(std::move(inputs), setup.events,
+      inputs_(inputs, setup.events,
               {[this](Instant now, const Result<>& result) { handle_input_end(now, result); },
                [this](Instant now, size_t size) { reject_oversized_packet(now, size); }}),
       open_result_(inputs_.open_inputs(loop_)),
@@ -92,7 +92,9 @@ PublishSession::PublishSession(ClientSetup& setup, InputGroupOptions inputs, Cli
                   .continues_rtp_sequence = true,
                   .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this),
                   .on_tentative_packet = std::bind_front(&PublishSession::write_tentative_packet, this),
-                  .get_input_delay = [this] { return inputs_.get_receive_delay(); }}),
+                  .get_input_delay = [this] { return inputs_.get_receive_delay(); },
+                  .airs_whole_input =
+                      std::ranges::count(inputs.urls, Scheme::kFile, &Url::scheme) == std::ssize(inputs.urls)}),
       input_start_timer_(loop_, [this](Instant now) { return start_unaccepted_input(now); }),
       drain_timer_(loop_, [this](Instant now) { return check_drain(now); }) {}
 

@@ -16,7 +16,7 @@ namespace feedrelay {
 
 class PublishSession {
  public:
-  PublishSession(ClientSetup& setup, InputGroupOptions inputs, ClientNetwork& network, bool starts_as_standby);
+  PublishSession(ClientSetup& setup, const InputGroupOptions& inputs, ClientNetwork& network, bool starts_as_standby);
 
   // Of opening the inputs. After an error, call nothing else.
   const Result<>& get_open_result() const { return open_result_; }

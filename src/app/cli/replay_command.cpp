@@ -126,6 +126,10 @@ class ReplaySession final : private ReplayListener {
     log_range("gap", epoch, range);
   }
 
+  void on_filled(EpochId epoch, SequenceRange range) override {
+    setup_.events.write_event("filled", describe_range(epoch, range));
+  }
+
   void on_deletion_pending(EpochId epoch, SequenceRange range) override {
     setup_.events.write_event("deletion_pending", describe_range(epoch, range));
     log_range("withheld for a deletion", epoch, range);

@@ -191,7 +191,21 @@ class DeletionPlanner {
       add_ranges(stream.epoch, find_exempt_packets(epoch).get_difference(erased[stream.epoch]), hold.exempt_ranges);
       if (!end_epoch(stream, epoch)) report_open_epoch(stream, epoch, hold, erased[stream.epoch]);
     }
+    end_standby_run();
     plan_.order.hold = std::move(hold);
+  }
+
+  // A run has no packets. Its end is the last time that the archives know, so that the standby's return voids it.
+  void end_standby_run() {
+    for (const StandbyRun& run : list_open_standby_runs(replies_)) {
+      if (selection_.epoch != run.id || !selects_epoch_end()) continue;
+      plan_.result.epoch_end = {run.id, 0};
+      plan_.order.epoch_end = {run.id, AirTime::to_position(run.monitored_end)};
+    }
+  }
+
+  bool selects_epoch_end() const {
+    return selection_.epoch && !selection_.from && !selection_.to && !selection_.last_sequence;
   }
 
   WallTime get_hold_end(const DeletionHold& hold) const {
@@ -212,10 +226,7 @@ class DeletionPlanner {
   // The deletion of all that follows in a named epoch, whose publisher is not connected, also ends the epoch.
   bool end_epoch(const StreamKey& stream, const MergedEpoch& epoch) {
     const std::optional<EpochMarks>& marks = epoch.knowledge.marks;
-    if (!selection_.epoch || selection_.from || selection_.to || selection_.last_sequence || !marks ||
-        marks->is_settled() || epoch.has_recent_offer) {
-      return false;
-    }
+    if (!selects_epoch_end() || !marks || marks->is_settled() || epoch.has_recent_offer) return false;
     plan_.result.epoch_end = plan_.order.epoch_end = {stream.epoch, epoch.published.end};
     return true;
   }

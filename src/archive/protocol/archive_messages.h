@@ -88,10 +88,14 @@ struct SaveOffer {
   std::optional<UnairedInput> unaired_input{};
   // The receiver's monotonic clock had passed it at `send_time`: the last report's send time, plus the time since.
   std::optional<Instant> archive_time{};
+  std::vector<StandbyRun> other_standby_runs{};  // As in PublicationState.
+  // These two are set only if `epochs` has all of the publisher's epochs, with their marks.
+  std::optional<StandbyRun> standby_run{};
+  uint64_t spool_id = 0;  // It also has those of earlier publishers, which ends their runs on this spool.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(send_time, feed, save_lag, epochs, unaired_input, archive_time);
+    visit(send_time, feed, save_lag, epochs, unaired_input, archive_time, other_standby_runs, standby_run, spool_id);
   }
 };
 
@@ -199,6 +203,16 @@ struct StreamSummary {
   }
 };
 
+struct FeedStandbyRun {
+  std::string feed;
+  StandbyRun run;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(feed, run);
+  }
+};
+
 // From one archive to another, one at a time.
 struct InventoryRequest {
   static constexpr uint8_t kType = kFirstBulkMessageType + 5;
@@ -232,10 +246,11 @@ struct InventoryReply {
   EmbargoState embargo;
   bool is_partial = false;  // The sender has later changes, for the next request.
   bool is_draining = false;
+  std::vector<FeedStandbyRun> standby_runs{};  // Those that changed after known_version.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining);
+    visit(version, streams, orders, disk_ids, is_writable, embargo, is_partial, is_draining, standby_runs);
   }
 };
 
@@ -332,10 +347,12 @@ struct ListReply {
   WallTime wall_time;
   // So many messages answer the request, in any order. They differ only in `streams`, and one has `orders`.
   uint64_t part_count = 1;
+  std::vector<StandbyRun> standby_runs{};  // Of the request's feed, if it names one.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time, part_count);
+    visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time, part_count,
+          standby_runs);
   }
 };
 

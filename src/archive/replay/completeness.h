@@ -7,9 +7,6 @@
 
 namespace feedrelay {
 
-// A publisher stamps its input with the arrival time, and may hold it this long before it publishes it.
-inline constexpr Duration kMaxInputHoldTime = 1s;
-
 // True if its publisher may have further packets than it has reported. Release 0.2.0 has recorded no ends.
 bool is_open(const MergedEpoch& epoch);
 // The earliest timestamp of such a packet of an open epoch.

@@ -98,7 +98,7 @@ class ChainBuilder {
   // The epochs of one spool have the same input, and so no copies of each other's packets.
   bool is_join_unrecorded(const Node& previous, const Node& node) const {
     const std::optional<EpochMarks>& marks = node.epoch->knowledge.marks;
-    if (node.link->parent || (marks && marks->link) ||
+    if (node.link->join == EpochJoin::kExact || (marks && marks->link) ||
         node.segment.start_time > previous.segment.end_time + kMaxInputLag)
       return false;
     std::optional<EpochId> predecessor = marks ? marks->predecessor : std::nullopt;

@@ -13,7 +13,7 @@ struct ChainSegment {
   // On the common axis.
   WallTime start_time;
   WallTime end_time;
-  // It follows another spool's segment closely, and no link or cut records where. See UnrecordedJoin.
+  // It follows another spool's segment closely, and no link or seamless cut records where. See UnrecordedJoin.
   bool is_join_unrecorded = false;
   Duration lag{};  // After an exact join: its time of a payload minus the previous segment's.
 };

@@ -56,6 +56,11 @@ std::optional<EpochLink> EpochTimeline::derive_link(EpochId id) const {
   const std::optional<EpochMarks>& marks = epoch.knowledge.marks;
   const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut();
   std::optional<EpochLink> link = marks ? marks->link : std::nullopt;
+  if (link && link->grandparent && link->parent && !entries_.contains(link->parent->epoch)) {
+    link->parent = link->grandparent->parent;
+    link->clock_offset = link->grandparent->clock_offset;
+    link->join = link->grandparent->join;
+  }
   if (!link && cut) {
     link = {.epoch = id,
             .parent = StreamPosition{cut->epoch, cut->end},

@@ -190,7 +190,7 @@ std::vector<std::string> find_quorum_problems(const ListReplies& replies) {
 
 Listing compute_listing(const Selection& selection, const ListReplies& replies, SurveyPurpose purpose,
                         WallTime not_before) {
-  Listing listing{.problems = find_quorum_problems(replies)};
+  Listing listing{.problems = find_quorum_problems(replies), .open_standby_runs = list_open_standby_runs(replies)};
   const bool is_from_early = selection.from && *selection.from < not_before;
   for (const auto& [name, reply] : replies)
     listing.starts_before_grant |= is_from_early && !selection.epoch && reply.has_omitted_streams;

@@ -87,4 +87,16 @@ MergedEpochs merge_replies(const ListReplies& replies) {
   return epochs;
 }
 
+std::vector<StandbyRun> list_open_standby_runs(const ListReplies& replies) {
+  std::map<EpochId, StandbyRun> merged;
+  for (const auto& [name, reply] : replies) {
+    for (const StandbyRun& run : reply.standby_runs) merged.try_emplace(run.id, run).first->second.merge(run);
+  }
+  std::vector<StandbyRun> runs;
+  for (const auto& [id, run] : merged) {
+    if (!run.has_ended) runs.push_back(run);
+  }
+  return runs;
+}
+
 }  // namespace feedrelay

@@ -41,5 +41,7 @@ struct MergedEpoch {
 using MergedEpochs = std::map<StreamKey, MergedEpoch>;
 
 MergedEpochs merge_replies(const ListReplies& replies);
+// Those that no archive knows to have ended.
+std::vector<StandbyRun> list_open_standby_runs(const ListReplies& replies);
 
 }  // namespace feedrelay

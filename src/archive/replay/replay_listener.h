@@ -28,7 +28,7 @@ struct ReplayResult {
   uint64_t duplicate_count = 0;
   uint64_t alternate_count = 0;
   uint64_t gap_packet_count = 0;
-  std::vector<EpochId> open_epochs;  // They have no recorded end, so their spools may have packets of the selection.
+  std::vector<EpochId> open_epochs;  // Epochs and standbys' runs whose spools may have packets of the selection.
 };
 
 // Describes the packets of one epoch that follow.
@@ -51,6 +51,8 @@ class ReplayListener {
   virtual void on_discontinuity(const PacketHeader& /*header*/) {}
   virtual void on_packet(Instant now, const PacketHeader& header, Bytes payload) = 0;
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
+  // In place of on_gap: the packets are missing, and the preceding ones are another epoch's copies of them.
+  virtual void on_filled(EpochId /*epoch*/, SequenceRange /*range*/) {}
   // The packets are saved, and withheld until an operator has decided on their deletion.
   virtual void on_deletion_pending(EpochId /*epoch*/, SequenceRange /*range*/) {}
   virtual void on_alternate(const Alternate& /*alternate*/) {}

@@ -1,6 +1,7 @@
 #include "archive/replay/replay_packet.h"
 
 #include <algorithm>
+#include <map>
 #include <string_view>
 
 #include "core/wire/ts_packet.h"
@@ -33,7 +34,34 @@ PayloadKind classify_ts_packets(Bytes payload, size_t packet_size) {
   return has_pcr && has_content ? PayloadKind::kClockReference : PayloadKind::kTransportStream;
 }
 
+constexpr int kContinuityModulus = 16;
+
+std::optional<size_t> count_continuity_errors(ReplayPackets packets) {
+  std::map<uint16_t, uint8_t> counters;  // By PID.
+  size_t error_count = 0;
+  for (const ReplayPacket& packet : packets) {
+    const Bytes payload = packet.record.payload;
+    if (packet.kind == PayloadKind::kOpaque || payload.size() % kTsPacketBytes != 0) return {};
+    for (size_t offset = 0; offset < payload.size(); offset += kTsPacketBytes) {
+      const std::optional<TsPacket> parsed = TsPacket::parse(payload.subspan(offset, kTsPacketBytes));
+      if (!parsed) return {};
+      if (parsed->pid == kNullPid || parsed->payload.empty()) continue;
+      const auto [counter, is_first] = counters.try_emplace(parsed->pid);
+      const uint8_t previous = std::exchange(counter->second, parsed->continuity_counter);
+      if (!is_first && parsed->continuity_counter != (previous + 1) % kContinuityModulus) ++error_count;
+    }
+  }
+  return error_count;
+}
+
 }  // namespace
+
+std::optional<size_t> count_input_losses(ReplayPackets packets) {
+  const auto is_numbered = [](const ReplayPacket& packet) { return packet.record.rtp_step > 0; };
+  if (std::ranges::none_of(packets, is_numbered)) return count_continuity_errors(packets);
+  return std::ranges::count_if(packets.subspan(1),
+                               [](const ReplayPacket& packet) { return packet.record.rtp_step != 1; });
+}
 
 void ReplayPacket::classify_payload() {
   if (kind != PayloadKind::kUnclassified) return;

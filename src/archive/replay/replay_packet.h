@@ -45,4 +45,8 @@ struct ReplayPacket {
 
 using ReplayPackets = std::span<const ReplayPacket>;
 
+// How often the input of `packets` has lost datagrams, by RTP sequence numbers or else by the continuity counters of
+// MPEG-TS. Empty if they have neither. All packets are classified.
+std::optional<size_t> count_input_losses(ReplayPackets packets);
+
 }  // namespace feedrelay

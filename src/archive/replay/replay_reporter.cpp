@@ -43,6 +43,7 @@ ReplayReporter::ReplayReporter(const Selection& selection, const Listing& listin
                                const EpochTimeline& timeline, const ReplayParts& parts, const ReplayFetcher& fetcher,
                                ReplayListener& listener, ReplayResult& result)
     : selection_(selection),
+      listing_(listing),
       epochs_(epochs),
       timeline_(timeline),
       parts_(parts),
@@ -102,7 +103,9 @@ Instant ReplayReporter::report_step(Instant now, const Step& step) {
   } else if (const Instant ready_time = deliver_packet(now, step); ready_time > now) {
     return ready_time;
   }
-  if (step.kind == Step::Kind::kPacket) last_packet_ = {step.part_index, step.time};
+  if (step.kind != Step::Kind::kPacket) return now;
+  extend_fill(step);
+  last_packet_ = {step.part_index, step.time};
   return now;
 }
 
@@ -129,21 +132,48 @@ Instant ReplayReporter::deliver_packet(Instant now, const Step& step) {
 void ReplayReporter::report_earlier_gaps(Instant now, const Step& step) {
   const ReplayPart& part = parts_[step.part_index];
   const Sequence sequence = step.record.sequence;
-  for (; !part.side && segment_index_ < step.part_index; ++segment_index_)
-    report_missing(now, segment_index_, states_[segment_index_].missing);
+  const bool is_available = !fetcher_.is_unavailable(part.stream, sequence);
+  if (!part.side) report_chain_gaps(now, step.part_index, is_available ? sequence : 0, !step.follows_cut);
   // A later copy of the stream continues after a pause in which nothing is missing.
   const bool is_join = !part.side && sequence == part.first_sequence && !step.follows_cut;
   const SequenceRange times = get_times_until(step.time - (is_join ? std::max(part.lag, Duration{}) : Duration{}));
   if (is_pause(times) || step.follows_cut || !last_packet_) report_break(now, times);
   const RangeSet& missing = states_[step.part_index].missing;
-  if (missing.is_empty() || missing.get_bounds().begin >= sequence || fetcher_.is_unavailable(part.stream, sequence))
-    return;
-  const RangeSet earlier = missing.get_intersection({{0, sequence}});
-  if (!part.side) {
-    report_missing(now, step.part_index, earlier);
-  } else if (missing.contains(sequence - 1) && (!last_packet_ || last_packet_->part_index == step.part_index)) {
-    report_missing(now, step.part_index, {earlier.get_ranges().back()});
+  if (part.side && is_available && missing.contains(sequence - 1) &&
+      (!last_packet_ || last_packet_->part_index == step.part_index))
+    report_missing(now, step.part_index, {missing.get_intersection({{0, sequence}}).get_ranges().back()});
+}
+
+void ReplayReporter::extend_fill(const Step& step) {
+  if (const ReplayPart& part = parts_[step.part_index]; !part.side) {
+    fill_ = part.selected.contains(step.record.sequence) ? std::optional(Fill{}) : std::nullopt;
+  } else if (step.follows_cut) {
+    fill_.reset();
+  } else if (fill_) {
+    const bool is_same_input = fill_->packet_count == 0 || last_packet_.value().part_index == step.part_index;
+    if (fill_->packet_count++ == fill_->rtp_count && step.record.rtp_step == 1 && is_same_input) ++fill_->rtp_count;
   }
+}
+
+// The fill may lack payloads too. Only its number of packets shows that it does not, and only if the missing packets
+// were consecutive in the stream.
+void ReplayReporter::report_chain_gaps(Instant now, size_t part_index, Sequence sequence, bool is_joined) {
+  const Fill fill = std::exchange(fill_, std::nullopt).value_or(Fill{});
+  if (fill.packet_count == 0 && segment_index_ == part_index && states_[part_index].missing.is_empty()) return;
+  const RangeSet earlier = states_[part_index].missing.get_intersection({{0, sequence}});
+  uint64_t missing_count = earlier.count_members();
+  for (size_t index = segment_index_; index < part_index; ++index)
+    missing_count += states_[index].missing.count_members();
+  const bool is_same_segment = segment_index_ == part_index;
+  has_input_loss_ |= is_same_segment && is_joined && fill.packet_count > missing_count;
+  const bool is_filled = !has_input_loss_ && is_joined && fill.packet_count == missing_count;
+  for (bool is_first = true; segment_index_ < part_index; ++segment_index_) {
+    const RangeSet missing = states_[segment_index_].missing;
+    const bool is_numbered = std::exchange(is_first, false) && missing.count_members() <= fill.rtp_count;
+    report_missing(now, segment_index_, missing, is_filled || is_numbered);
+  }
+  report_missing(now, part_index, earlier,
+                 is_filled || (is_same_segment && is_joined && missing_count <= fill.rtp_count));
 }
 
 SequenceRange ReplayReporter::get_times_until(WallTime time) const {
@@ -186,7 +216,7 @@ void ReplayReporter::add_alternate(const Step& step) {
   alternate = {parts_[step.part_index].stream.epoch, {sequence, sequence + 1}, step.reason};
 }
 
-void ReplayReporter::report_missing(Instant now, size_t part_index, const RangeSet& packets) {
+void ReplayReporter::report_missing(Instant now, size_t part_index, const RangeSet& packets, bool is_filled) {
   const StreamKey& stream = parts_[part_index].stream;
   // Packets from before the grant are not selected. The range may start in a hole that was filled with such packets.
   RangeSet granted = packets.get_difference({{0, fetcher_.get_granted_begin(stream)}});
@@ -195,12 +225,15 @@ void ReplayReporter::report_missing(Instant now, size_t part_index, const RangeS
       granted.get_intersection(fetcher_.get_withheld(stream)).get_difference(epochs_.at(stream).knowledge.deleted);
   granted.remove(withheld);
   withheld_count_ += withheld.count_members();
-  result_.gap_packet_count += granted.count_members();
+  result_.gap_packet_count += is_filled ? 0 : granted.count_members();
   for (const SequenceRange& range : withheld.get_ranges()) listener_.on_deletion_pending(stream.epoch, range);
-  for (const SequenceRange& range : granted.get_ranges()) listener_.on_gap(now, stream.epoch, range);
+  for (const SequenceRange& range : granted.get_ranges())
+    is_filled ? listener_.on_filled(stream.epoch, range) : listener_.on_gap(now, stream.epoch, range);
 }
 
 void ReplayReporter::finish(Instant now) {
+  if (fill_ && states_[segment_index_].missing.count_members() <= fill_->rtp_count)
+    report_missing(now, segment_index_, states_[segment_index_].missing, true);
   // Without `to`, a replay ends with what is stored.
   if (selection_.to) report_break(now, get_times_until(AirTime::to_time(selected_times_.end)));
   for (size_t index = 0; index < parts_.size(); ++index) {
@@ -211,23 +244,43 @@ void ReplayReporter::finish(Instant now) {
         now, index,
         parts_[index].side ? missing.get_intersection(epochs_.at(parts_[index].stream).get_undeleted()) : missing);
   }
+  add_open_epochs();
   add_problems();
+}
+
+void ReplayReporter::add_open_epochs() {
+  for (const auto& [stream, epoch] : epochs_) {
+    if (!is_open(epoch) || selection_.epoch.value_or(stream.epoch) != stream.epoch) continue;
+    const WallTime start = get_unknown_start(epoch);
+    add_open_epoch(stream.epoch, epoch.published.end, start, start + timeline_.get_shift(stream.epoch));
+  }
+  // A side range's packets that are still in its spool are no gap outside a break, but may fill losses.
+  for (const size_t index : incomplete_side_indexes_) {
+    const StreamKey& stream = parts_[index].stream;
+    const StreamKnowledge& knowledge = epochs_.at(stream).knowledge;
+    const RangeSet unsaved = states_[index].missing.get_difference(knowledge.deleted);
+    if (knowledge.marks && !knowledge.marks->is_settled() && !unsaved.is_empty() &&
+        std::ranges::count(result_.open_epochs, stream.epoch) == 0)
+      result_.open_epochs.push_back(stream.epoch);
+  }
+  if (names_packets(selection_)) return;
+  for (const StandbyRun& run : listing_.open_standby_runs)
+    add_open_epoch(run.id, 0, run.unknown_start, run.monitored_end);
+}
+
+void ReplayReporter::add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start) {
+  if (!selection_.to || unknown_start < *selection_.to) result_.open_epochs.push_back(id);
+  const RangeSet pauses = pauses_.get_intersection(
+      {intersect_ranges(selected_times_, {AirTime::to_position(pause_start), kEndOfSequences})});
+  if (names_packets(selection_) || std::ranges::none_of(pauses.get_ranges(), is_pause)) return;
+  result_.problems.push_back(fmt::format(
+      "feed {0} has a pause, for which epoch {1} may have packets in its spool; if that is lost, an operator can end "
+      "the epoch with delete --epoch {1} --first-sequence {2}",
+      selection_.feed, static_cast<uint64_t>(id), end));
 }
 
 void ReplayReporter::add_problems() {
   std::vector<std::string>& problems = result_.problems;
-  const RangeSet pauses = pauses_.get_intersection({selected_times_});
-  for (const auto& [stream, epoch] : epochs_) {
-    if (!is_open(epoch) || selection_.epoch.value_or(stream.epoch) != stream.epoch) continue;
-    if (!selection_.to || get_unknown_start(epoch) < *selection_.to) result_.open_epochs.push_back(stream.epoch);
-    const Sequence start = AirTime::to_position(get_unknown_start(epoch) + timeline_.get_shift(stream.epoch));
-    const RangeSet unknown_pauses = pauses.get_intersection({{start, kEndOfSequences}});
-    if (names_packets(selection_) || std::ranges::none_of(unknown_pauses.get_ranges(), is_pause)) continue;
-    problems.push_back(fmt::format(
-        "feed {} has a pause, for which epoch {} may have packets in its spool; if that is lost, an operator can end "
-        "the epoch with delete --epoch {} --first-sequence {}",
-        stream.feed, static_cast<uint64_t>(stream.epoch), static_cast<uint64_t>(stream.epoch), epoch.published.end));
-  }
   if (withheld_count_ > 0) problems.push_back(fmt::format("{} packets are withheld for a deletion", withheld_count_));
   if (missing_content_count_ > 0) {
     problems.push_back(fmt::format("{} saved packets have no provable position; --epoch returns each alternate range",

@@ -32,17 +32,31 @@ class ReplayReporter {
     WallTime time;
   };
 
+  // The side ranges' packets that have continued the chain's stream since its last packet.
+  struct Fill {
+    uint64_t packet_count = 0;
+    uint64_t rtp_count = 0;  // So many of the first ones have consecutive RTP sequence numbers.
+  };
+
   bool is_selected(const ReplayAssembler::Step& step) const;
   Instant deliver_packet(Instant now, const ReplayAssembler::Step& step);
   void report_earlier_gaps(Instant now, const ReplayAssembler::Step& step);
+  void extend_fill(const ReplayAssembler::Step& step);
+  // Reports the chain's missing packets before `sequence` of the segment with `part_index`, which follows the fill
+  // without a cut if `is_joined`.
+  void report_chain_gaps(Instant now, size_t part_index, Sequence sequence, bool is_joined);
   // The time from the last packet on, as in AirTime.
   SequenceRange get_times_until(WallTime time) const;
   void report_break(Instant now, SequenceRange times);
   void add_alternate(const ReplayAssembler::Step& step);
-  void report_missing(Instant now, size_t part_index, const RangeSet& packets);
+  void report_missing(Instant now, size_t part_index, const RangeSet& packets, bool is_filled = false);
+  void add_open_epochs();
+  // `id` may have unsaved packets from `unknown_start` on, and those from `pause_start` on may fill a pause.
+  void add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start);
   void add_problems();
 
   const Selection& selection_;
+  const Listing& listing_;
   const MergedEpochs& epochs_;
   const EpochTimeline& timeline_;
   const ReplayParts& parts_;
@@ -58,6 +72,8 @@ class ReplayReporter {
   RangeSet pauses_;                                                // Of the output, longer than kMaxSeamlessPause.
   std::optional<LastPacket> last_packet_;                          // Of the output, or of its context.
   std::optional<std::pair<EpochId, std::optional<bool>>> source_;  // Of the last delivered packet.
+  std::optional<Fill> fill_;     // Empty before the chain's first packet, and after a cut.
+  bool has_input_loss_ = false;  // A side range has had packets that the chain's input lacked.
   uint64_t withheld_count_ = 0;
   uint64_t missing_content_count_ = 0;  // Among the alternates.
   bool has_estimated_packet_ = false;

@@ -9,6 +9,7 @@
 #include "core/base/ids.h"
 #include "core/base/range_set.h"
 #include "core/base/units.h"
+#include "core/feed/standby_run.h"
 
 namespace feedrelay {
 
@@ -53,8 +54,9 @@ struct Listing {
   std::set<std::string> unresolved_feeds;
   // Why the selection may have packets that no archive knows of. They are not saved, and may be in a spool.
   std::vector<std::string> doubts;
-  bool is_still_growing = false;  // The epoch of a doubt is being recorded.
-  WallTime last_doubt_time;       // The last timestamp of such an epoch.
+  std::vector<StandbyRun> open_standby_runs;  // Of the selection's feed.
+  bool is_still_growing = false;              // The epoch of a doubt is being recorded.
+  WallTime last_doubt_time;                   // The last timestamp of such an epoch.
   // Names unsaved packets among which a time of the selection may lie. Empty if there are none.
   std::string unsaved_boundary;
   bool starts_before_grant = false;  // The selection explicitly includes packets before Grant::not_before.

@@ -1,7 +1,8 @@
 #include "archive/replay/side_placement.h"
 
 #include <algorithm>
-#include <cstring>
+
+#include "archive/replay/byte_overlap.h"
 
 namespace feedrelay {
 namespace {
@@ -14,37 +15,6 @@ constexpr size_t kNotInserted = ~size_t{0};
 constexpr WallTime kEndOfTime{2 * kNever.time_since_epoch()};
 
 bool is_clock_reference(const ReplayPacket& packet) { return packet.kind == PayloadKind::kClockReference; }
-
-// The side range's bytes, in which the chain's are searched if the two inputs split them into different datagrams.
-class ByteStream {
- public:
-  explicit ByteStream(ReplayPackets packets) {
-    for (const ReplayPacket& packet : packets) {
-      bytes_.insert(bytes_.end(), packet.record.payload.begin(), packet.record.payload.end());
-      offsets_.push_back(std::ssize(bytes_));
-    }
-  }
-
-  // Empty unless `payload` occurs exactly once.
-  std::optional<ptrdiff_t> find_offset(Bytes payload) const {
-    const auto search = [&](const uint8_t* begin) {
-      return static_cast<const uint8_t*>(
-          memmem(begin, bytes_.data() + bytes_.size() - begin, payload.data(), payload.size()));
-    };
-    const uint8_t* const first = bytes_.empty() ? nullptr : search(bytes_.data());
-    return first != nullptr && search(first + 1) == nullptr ? std::optional(first - bytes_.data()) : std::nullopt;
-  }
-  // The packets from `first` to `second` have bytes on both sides of `offset`. At most one does.
-  std::pair<size_t, size_t> find_packets(ptrdiff_t offset) const {
-    offset = std::clamp<ptrdiff_t>(offset, 0, offsets_.back());
-    const auto next = static_cast<size_t>(std::ranges::lower_bound(offsets_, offset) - offsets_.begin());
-    return {offsets_[next] == offset ? next : next - 1, next};
-  }
-
- private:
-  Buffer bytes_;
-  std::vector<ptrdiff_t> offsets_{0};  // Of each packet, and of the end.
-};
 
 class Placer {
  public:
@@ -121,7 +91,8 @@ class Placer {
 
   // Between two aligned packets, inputs of one stream both lose datagrams less often than one of them does. Two
   // encoders with equal audio have other video in nearly every interval.
-  bool has_many_conflicts() const {
+  // Returns the number of intervals in which both have a packet that the other lacks, or zero if those are few.
+  size_t count_frequent_conflicts() const {
     size_t conflict_count = 0;
     size_t loss_count = 0;
     for (const AlignedInterval& interval : alignment_.intervals) {
@@ -136,13 +107,19 @@ class Placer {
       loss_count += has_chain_packet != has_side_packet ? 1 : 0;
     }
     const size_t min_count = input_.state.has_many_conflicts ? 1 : kMinConflictCount;
-    return input_.range.relation != StreamRelation::kSame && conflict_count >= min_count && conflict_count > loss_count;
+    const bool is_frequent = conflict_count >= min_count && conflict_count > loss_count;
+    return input_.range.relation != StreamRelation::kSame && is_frequent ? conflict_count : 0;
   }
 
   void review_anchors() {
     SideState& state = result_.state;
-    state.has_many_conflicts = has_many_conflicts();
+    const size_t conflict_count = count_frequent_conflicts();
+    state.has_many_conflicts = conflict_count > 0;
     if (state.has_many_conflicts) {
+      // In one stream, each conflict is a loss of both inputs.
+      is_other_stream_ = std::ranges::any_of(std::array{chain_, side_}, [&](ReplayPackets packets) {
+        return 2 * count_input_losses(packets).value_or(conflict_count) < conflict_count;
+      });
       alignment_.intervals = {alignment_input_.bounds};
       alignment_.anchors.clear();
       alignment_.is_chain_ordered.assign(chain_.size(), false);
@@ -292,24 +269,53 @@ class Placer {
   // at which a fill begins, or ends.
   std::optional<size_t> find_byte_position(size_t chain_index, bool is_after_break) {
     if (is_after_break ? is_anchored(chain_index) : is_previous_anchored(chain_index)) return {};
-    if (std::ranges::none_of(side_, is_clock_reference)) return {};
+    if (!side_bytes_) side_bytes_.emplace(side_);
+    const std::optional<ptrdiff_t> offset = std::ranges::any_of(side_, is_clock_reference)
+                                                ? find_offset_by_pcr(chain_index, is_after_break)
+                                                : find_offset_by_overlap(chain_index, is_after_break);
+    if (!offset) return {};
+    const auto [first, end] = side_bytes_->find_packets(*offset);
+    if (first < end) alignment_.matches[first].kind = MatchKind::kPartial;
+    return is_after_break ? first : end;
+  }
+
+  // Two encoders can have equal bytes everywhere else in MPEG-TS. Returns the break's offset in `side_bytes_`.
+  std::optional<ptrdiff_t> find_offset_by_pcr(size_t chain_index, bool is_after_break) const {
     ptrdiff_t distance = 0;  // From the start of the packet at `index` to the break.
     for (size_t index = is_after_break ? chain_index : chain_index - 1; index < chain_.size();) {
       const auto size = std::ssize(chain_[index].record.payload);
       if (!is_after_break) distance += size;
       if (is_clock_reference(chain_[index])) {
-        if (!side_bytes_) side_bytes_.emplace(side_);
-        const std::optional<ptrdiff_t> offset = side_bytes_->find_offset(chain_[index].record.payload);
-        if (!offset) return {};
-        const auto [first, end] = side_bytes_->find_packets(*offset + distance);
-        if (first < end) alignment_.matches[first].kind = MatchKind::kPartial;
-        return is_after_break ? first : end;
+        const std::optional<ptrdiff_t> offset = side_bytes_.value().find_offset(chain_[index].record.payload);
+        return offset ? std::optional(*offset + distance) : std::nullopt;
       }
       if (is_after_break) distance -= size;
       if (alignment_input_.has_break(is_after_break ? index + 1 : index)) break;
       is_after_break ? ++index : --index;
     }
     return {};
+  }
+
+  // The same for another format. It compares as many bytes as the two packets next to the break have, like an anchor.
+  std::optional<ptrdiff_t> find_offset_by_overlap(size_t chain_index, bool is_after_break) const {
+    if (alignment_.is_loop) return {};
+    size_t begin = chain_index;
+    size_t end = chain_index;
+    if (is_after_break) {
+      while (end < chain_.size() && (end == begin || !alignment_input_.has_break(end))) ++end;
+    } else {
+      while (begin > 0 && (end == begin || !alignment_input_.has_break(begin))) --begin;
+    }
+    const ReplayPackets packets = chain_.subspan(begin, end - begin);
+    const size_t count = std::min<size_t>(packets.size(), 2);
+    size_t compared_bytes = 0;
+    for (const ReplayPacket& packet : is_after_break ? packets.first(count) : packets.last(count)) {
+      if (packet.kind != PayloadKind::kOpaque) return {};
+      compared_bytes += packet.record.payload.size();
+    }
+    compared_bytes = std::max(compared_bytes, ByteStream::kMinOverlapBytes);
+    return is_after_break ? side_bytes_.value().find_start_of(ByteStream(packets), compared_bytes)
+                          : side_bytes_.value().find_end_of(ByteStream(packets), compared_bytes);
   }
 
   void insert_fill(std::pair<size_t, size_t> indexes, size_t chain_index, bool is_start_joined, bool is_end_joined,
@@ -345,7 +351,7 @@ class Placer {
     const bool is_same_stream = has_break(index) ? is_previous_anchored(index) && is_anchored(index)
                                                  : is_previous_anchored(index) || is_anchored(index);
     if (is_same_stream || range.relation == StreamRelation::kSame ||
-        (result_.state.has_many_conflicts && range.relation == StreamRelation::kUnknown))
+        (result_.state.has_many_conflicts && range.relation == StreamRelation::kUnknown && !is_other_stream_))
       return AlternateReason::kUnordered;
     return range.role == EpochRole::kPending ? AlternateReason::kPending : AlternateReason::kOtherStream;
   }
@@ -405,6 +411,7 @@ class Placer {
   std::vector<Insertion> insertions_;               // By side index.
   std::vector<std::pair<size_t, bool>> fill_ends_;  // Chain indexes, with their new ReplayPacket::follows_cut.
   std::optional<ByteStream> side_bytes_;
+  bool is_other_stream_ = false;  // Although it has anchors.
   Placement result_;
 };
 

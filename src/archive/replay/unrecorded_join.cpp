@@ -20,9 +20,10 @@ SequenceRange UnrecordedJoin::find_overlap(const PacketRun& run) const {
   const auto is_unique = [&](uint64_t digest) { return std::ranges::count(digests_, digest) == 1; };
   // The first packet is excluded: a second publication of a file begins where the first one began.
   for (size_t begin = 1; begin < digests_.size(); ++begin) {
-    const std::span last = std::span(digests_).subspan(begin);
-    if (last.size() > later.size() || !std::equal(last.begin(), last.end(), later.begin())) continue;
-    return std::ranges::any_of(last, is_unique) ? SequenceRange{end_ - last.size(), end_} : SequenceRange{};
+    const std::span common = std::span(digests_).subspan(begin, std::min(digests_.size() - begin, later.size()));
+    if (!std::equal(common.begin(), common.end(), later.begin())) continue;
+    const Sequence first = end_ - (digests_.size() - begin);
+    return std::ranges::any_of(common, is_unique) ? SequenceRange{first, first + common.size()} : SequenceRange{};
   }
   return {};
 }

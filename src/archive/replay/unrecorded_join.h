@@ -1,5 +1,6 @@
 // Derives the position of a handover that an earlier release has not recorded. A killed publisher's spool can end with
-// packets that never left its host, and with which its successor has therefore begun.
+// packets that never left its host, and with which its successor has therefore begun. A standby with a later copy
+// can have taken over at a keyframe that had aired.
 #pragma once
 
 #include <vector>
@@ -15,8 +16,8 @@ class UnrecordedJoin {
 
   // Takes those packets, in order.
   void add_earlier_packet(ReplayPacket packet);
-  // The sequence numbers of the earlier segment's last packets that `run`, the start of the later one, begins with.
-  // Empty if only recurring payloads show that.
+  // The sequence numbers of the earlier segment's packets that `run`, the start of the later one, begins with, up
+  // to the end of either. Empty if only recurring payloads show that.
   SequenceRange find_overlap(const PacketRun& run) const;
 
  private:

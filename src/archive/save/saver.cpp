@@ -73,6 +73,7 @@ class Saver::State {
       if (acknowledgements_.take_confirmation_request(index) || now >= archives_[index].offer_time)
         send_offer(now, index);
     }
+    if (awaits_final_answers_) review_final_answers(now);
     const auto get_limits = [this](const StreamKey& stream) {
       return FetchLimits{.timestamp_correction = spool.get_timestamp_correction(stream.epoch)};
     };
@@ -93,6 +94,15 @@ class Saver::State {
     for (ArchiveState& archive : archives_) archive.link.close();
   }
 
+  void finish() {
+    spool.finish();
+    if (options_.publication == nullptr || !options_.publication->standby_run) return;
+    awaits_final_answers_ = true;
+    for (ArchiveState& archive : archives_) archive.offer_time = kLongAgo;
+  }
+
+  bool is_drained() const { return spool.is_drained() && !awaits_final_answers_; }
+
   SaverStatus get_status(Instant now) const {
     return {.saved_packets = saved_count_,
             .unsaved_packets = spool.count_unsaved_packets(),
@@ -109,6 +119,22 @@ class Saver::State {
   Spool spool;
 
  private:
+  // The end of a standby's run is in no file, so the archives that answer have to get it from this process.
+  void review_final_answers(Instant now) {
+    finish_time_ = std::min(finish_time_, now);
+    awaits_final_answers_ = std::ranges::any_of(get_usable_archives(now), [&](size_t index) {
+      return acknowledgements_.find_report(now, index)->offer_time < finish_time_;
+    });
+  }
+
+  void add_standby_runs(SaveOffer& offer) const {
+    const bool is_complete = spool.are_all_epochs_described(offer.epochs);
+    if (is_complete) offer.spool_id = spool.get_history().value_or(SpoolHistory{}).spool_id;
+    if (options_.publication == nullptr) return;
+    offer.other_standby_runs = options_.publication->other_standby_runs;
+    if (is_complete) offer.standby_run = options_.publication->standby_run;
+  }
+
   // A revoked archive would not say so itself.
   bool is_revocation_checked(const ArchiveState& archive) const {
     return environment_.credentials.get_revocations().has_source_other_than(archive.link.get_name());
@@ -268,6 +294,7 @@ class Saver::State {
     if (channel == nullptr || !is_revocation_checked(archives_[archive_index])) return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
     if (options_.publication != nullptr) offer.unaired_input = options_.publication->unaired_input;
+    add_standby_runs(offer);
     if (const std::optional<Duration> offset = archives_[archive_index].clock_offset)
       offer.archive_time = now + *offset;
     std::vector<size_t> fetchers = get_usable_archives(now);
@@ -342,6 +369,8 @@ class Saver::State {
   Instant trust_time_ = kNever;
   Instant alarm_time_ = kLongAgo;
   uint64_t saved_count_ = 0;
+  bool awaits_final_answers_ = false;
+  Instant finish_time_ = kNever;
 };
 
 Saver::Saver(const Environment& environment, SaverOptions options, std::unique_ptr<Disk> spool)
@@ -361,11 +390,11 @@ void Saver::add_tentative_packet(const PacketHeader& header, Bytes payload) {
   state_->spool.add_tentative_packet(header, payload);
 }
 
-void Saver::finish() { state_->spool.finish(); }
+void Saver::finish() { state_->finish(); }
 
 void Saver::close() { state_->close(); }
 
-bool Saver::is_drained() const { return state_->spool.is_drained(); }
+bool Saver::is_drained() const { return state_->is_drained(); }
 
 void Saver::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->endpoint.receive(now, route, datagrams);

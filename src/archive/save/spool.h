@@ -49,6 +49,8 @@ class Spool {
 
   // The current epoch, and as many of the earlier ones as an offer may hold.
   std::vector<OfferedEpoch> describe_epochs(Instant now) const;
+  // True if `offered`, a result of describe_epochs, lets an archive record each epoch that the spool may still save.
+  bool are_all_epochs_described(const std::vector<OfferedEpoch>& offered) const;
   // An offer from before this time lacks a part of the lineage of `epoch`.
   Instant get_lineage_change_time(EpochId epoch) const { return links_.get_change_time(epoch); }
   const std::optional<SpoolHistory>& get_history() const { return links_.get_initial_history(); }

@@ -140,7 +140,8 @@ void ArchiveSession::send_refusal(std::string reason) {
 }
 
 void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
-  if (offer.epochs.size() > kMaxOfferedEpochs) return channel_.close();
+  if (offer.epochs.size() > kMaxOfferedEpochs || offer.other_standby_runs.size() > StandbyRegistry::kMaxRunsPerFeed)
+    return channel_.close();
   const FeedConfig* const feed = context_.config->find_feed(offer.feed);
   if (feed == nullptr) return send_refusal("network.toml does not declare this feed");
   if (!peer_.grant.covers_venue(feed->venue))
@@ -165,8 +166,20 @@ void ArchiveSession::process_offer(Instant now, SaveOffer offer) {
     if (!epoch.overdue.is_empty() && context_.store.admits_stream(stream))
       source_.set_available(stream, std::move(epoch.overdue), epoch.epoch_start);
   }
+  merge_standby_runs(offer);
   verifier_.set_offer(now, offer);
   offer_ = std::move(offer);
+}
+
+void ArchiveSession::merge_standby_runs(const SaveOffer& offer) {
+  ArchiveStore& store = context_.store;
+  for (const StandbyRun& run : offer.other_standby_runs) store.merge_standby_run({offer.feed, run});
+  if (offer.standby_run) store.merge_standby_run({offer.feed, *offer.standby_run});
+  if (offer.spool_id == 0) return;
+  for (const auto& [feed, run] : store.get_standbys().list_runs(offer.feed)) {
+    if (run.spool_id == offer.spool_id && (!offer.standby_run || offer.standby_run->id != run.id))
+      store.merge_standby_run({feed, {.id = run.id, .has_ended = true}});
+  }
 }
 
 // The limit of a feed's epochs bounds the memory that offers can take.
@@ -250,6 +263,13 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
     return true;
   });
   if (request.needs_orders && is_operator_) add_orders(request, reply);
+  if (!request.feed.empty()) {
+    for (const FeedStandbyRun& known : context_.store.get_standbys().list_runs(request.feed)) {
+      reply.standby_runs.emplace_back(known.run).merge({.unknown_start = not_before,
+                                                        .monitored_end = not_before,
+                                                        .has_ended = context_.store.has_operator_end(known)});
+    }
+  }
   reply.part_count = std::max<size_t>((streams.size() + kMaxStreamsPerListReply - 1) / kMaxStreamsPerListReply, 1);
   listing_ = std::make_shared<PendingListing>(PendingListing{std::move(reply), streams.size()});
   for (const NodeConfig& node : context_.config->nodes) {
@@ -323,7 +343,8 @@ void ArchiveSession::send_inventory(Instant now, const InventoryRequest& request
   channel_.send(InventoryReply{version, store.summarize_changes(request.known_version, version),
                                store.list_orders(request.known_version, version), context_.disk_ids,
                                store.is_writable(now), context_.embargo.get_state(now), version < store.get_version(),
-                               context_.replicas.is_draining()});
+                               context_.replicas.is_draining(),
+                               store.get_standbys().list_runs({}, request.known_version)});
 }
 
 }  // namespace feedrelay

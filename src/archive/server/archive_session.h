@@ -61,6 +61,7 @@ class ArchiveSession {
   void send_listing_part();
   void add_orders(const ListRequest& request, ListReply& reply) const;
   void send_inventory(Instant now, const InventoryRequest& request);
+  void merge_standby_runs(const SaveOffer& offer);
   void send_report(Instant now);
 
   SessionContext& context_;

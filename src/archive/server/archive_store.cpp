@@ -96,6 +96,7 @@ void ArchiveStore::adopt_manifest(const LoadedManifest& loaded) {
   }
   for (const auto& [stream, hold_bounds] : loaded.manifest->hold_bounds)
     merge_knowledge(stream, {.hold_bounds = hold_bounds});
+  for (const FeedStandbyRun& run : loaded.manifest->standby_runs) standbys_.merge_run(run, version_);
   if (!loaded.has_applied_scopes) return;
   for (const auto& [stream, index] : log_.get_index().get_streams())
     merge_knowledge(stream, {.hold_bounds = holds_.exempt_stored_packets(stream)});
@@ -143,6 +144,14 @@ bool ArchiveStore::has_operator_end(const StreamKey& stream) const {
   const StreamState& state = get_state(stream);
   return state.knowledge.marks &&
          state.operator_end >= std::max(state.knowledge.marks->published_end, state.knowledge.known.get_bounds().end);
+}
+
+bool ArchiveStore::has_operator_end(const FeedStandbyRun& run) const {
+  return get_state({run.feed, run.run.id}).operator_end >= AirTime::to_position(run.run.monitored_end);
+}
+
+void ArchiveStore::merge_standby_run(const FeedStandbyRun& run) {
+  if (standbys_.merge_run(run, version_)) manifest_write_time_ = kLongAgo;
 }
 
 // The packets of `stream` that are part of the feed, as far as this archive knows.
@@ -406,6 +415,7 @@ void ArchiveStore::start_manifest_write(Instant now) {
   is_writing_manifest_ = true;
   manifest_write_time_ = now + kManifestInterval;
   Manifest manifest = manifest_;
+  manifest.standby_runs = standbys_.list_runs({});
   for (const auto& [stream, state] : streams_) {
     if (state.knowledge.air_time != AirTime{}) manifest.air_times.push_back({stream, state.knowledge.air_time});
     if (state.knowledge.marks) manifest.marks.push_back({stream, *state.knowledge.marks});

@@ -7,6 +7,7 @@
 
 #include "archive/server/deletion_holds.h"
 #include "archive/server/manifest.h"
+#include "archive/server/standby_registry.h"
 #include "archive/storage/segment_log.h"
 
 namespace feedrelay {
@@ -33,6 +34,8 @@ class ArchiveStore {
                           std::optional<Sequence> epoch_start = {});
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
+  void merge_standby_run(const FeedStandbyRun& run);
+  const StandbyRegistry& get_standbys() const { return standbys_; }
   // Returns false unless the authority of `credentials` has signed `order`. It takes effect at once, and is synced
   // soon after. `is_new`: the operator has just signed it.
   bool add_order(const DeletionOrder& order, const Credentials& credentials, bool is_new = false);
@@ -56,6 +59,8 @@ class ArchiveStore {
   std::map<std::string, uint64_t> count_withheld_packets();
   // True if an operator has ended the epoch, and no later packet of it is known.
   bool has_operator_end(const StreamKey& stream) const;
+  // The same for a run that has not been heard of since.
+  bool has_operator_end(const FeedStandbyRun& run) const;
   // The epochs that have taken over from `stream` with the same input, by the end of their cuts.
   const std::map<Sequence, EpochId>& get_seamless_successors(const StreamKey& stream) const;
   // The held packets among `packets` that a replay would still return after a crash. The others wait for a write of the
@@ -126,6 +131,7 @@ class ArchiveStore {
   Instant open_retry_time_ = kNever;
   std::map<StreamKey, StreamState> streams_;
   std::map<std::string, size_t> epoch_counts_;
+  StandbyRegistry standbys_;
   std::map<StreamKey, std::map<Sequence, EpochId>> seamless_successors_;
   std::map<StreamKey, Sequence> segment_ends_;  // Where a successor's link or cut continues each epoch.
   uint64_t version_ = 0;

@@ -64,10 +64,12 @@ struct Manifest {
   std::vector<Deletion> claimed_deletions;    // A peer's unsigned deletions. They only explain holes.
   std::vector<StreamSpan> derived_deletions;  // From versions 4 to 6: packets that were erased by an order's scope.
   std::vector<StreamHoldBounds> hold_bounds;
+  std::vector<FeedStandbyRun> standby_runs;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions, hold_bounds);
+    visit(unsigned_deletions, orders, air_times, marks, claimed_deletions, derived_deletions, hold_bounds,
+          standby_runs);
   }
 };
 

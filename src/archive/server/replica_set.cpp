@@ -172,6 +172,7 @@ Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
 
 void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply) {
   for (const StreamSummary& summary : reply.streams) store_.merge_knowledge(summary.stream, summary.knowledge);
+  for (const FeedStandbyRun& run : reply.standby_runs) store_.merge_standby_run(run);
   for (const DeletionOrder& order : reply.orders) {
     if (store_.add_order(order, credentials_)) continue;
     spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());

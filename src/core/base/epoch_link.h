@@ -74,6 +74,19 @@ enum class EpochRole : uint8_t {
   kActive = 4,   // The epoch has a link.
 };
 
+// Where an epoch continues the feed if its parent is left out. The fields are as in EpochLink.
+struct GrandparentLink {
+  StreamPosition parent;
+  Duration clock_offset{};
+  EpochJoin join = EpochJoin::kNewStream;
+
+  bool operator==(const GrandparentLink&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(parent, clock_offset, join);
+  }
+};
+
 // Immutable. The feed consists of each linked epoch from its `first_sequence` to its child's `parent->end`.
 struct EpochLink {
   EpochId epoch{};
@@ -85,11 +98,13 @@ struct EpochLink {
   // This epoch's timestamp minus the parent's: of the same payload after an exact join, otherwise of the same instant.
   Duration clock_offset{};
   EpochJoin join = EpochJoin::kNewStream;
+  // Set if the parent is a takeover of which no packet is part of the feed, so that archives may never learn of it.
+  std::optional<GrandparentLink> grandparent{};
 
   bool operator==(const EpochLink&) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(epoch, first_sequence, term, spool_id, parent, clock_offset, join);
+    visit(epoch, first_sequence, term, spool_id, parent, clock_offset, join, grandparent);
   }
 };
 

@@ -3,12 +3,17 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/base/air_time.h"
 #include "core/base/epoch_link.h"
 #include "core/feed/reference_clock.h"
+#include "core/feed/standby_run.h"
 
 namespace feedrelay {
+
+// A publisher stamps its input with the arrival time, and may hold it this long before it publishes it.
+inline constexpr Duration kMaxInputHoldTime = 1s;
 
 // A host's wall clock that no node has confirmed.
 struct ProvisionalClock {
@@ -83,6 +88,8 @@ struct PublicationState {
   std::optional<SpoolHistory> spool_history;  // Empty until the spool has loaded its files, and without a spool.
   std::optional<StampedEpoch> stamped_epoch;
   std::optional<UnairedInput> unaired_input;
+  std::optional<StandbyRun> standby_run;       // This publisher's last one.
+  std::vector<StandbyRun> other_standby_runs;  // As the ingests have named them.
   // The tentative epoch whose input still waits for its sequence numbers. Only a later publisher saves that.
   std::optional<EpochId> waiting_epoch;
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.

@@ -112,7 +112,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     }
     if (const auto drained = gate_.drained_ends_.find(request.feed); drained != gate_.drained_ends_.end())
       reply.drained_end = drained->second;
-    reply.view = {.has_standby = reply.view.has_standby};
+    reply.view = {.has_standby = reply.view.has_standby, .standby_run = reply.view.standby_run};
     SuccessionLog& succession = gate_.views_.get_succession(request.feed);
     if (received.feed == request.feed) {
       if (request.term.number > 0) reply.anchor_end = succession.record_anchors(now, request);

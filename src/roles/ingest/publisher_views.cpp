@@ -50,6 +50,7 @@ void PublisherViews::record_active(Instant now, const PublishRequest& request, I
 void PublisherViews::record_standby(Instant now, const PublishRequest& request) {
   FeedViews& views = feeds_[request.feed];
   views.standby_time = now;
+  views.standby_run = request.standby_run;
   if (request.awaits_copy) views.reservation_time = now;
 }
 
@@ -88,6 +89,7 @@ PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed,
   PublisherView view{.has_standby = now - views.standby_time < kPairTimeout,
                      .active = views.active,
                      .is_reserved = now - views.reservation_time < 2 * get_standby_timeout(delay_)};
+  if (view.has_standby) view.standby_run = views.standby_run;
   const Feed* packets = find_feed(feed);
   if (packets != nullptr && packets->demand.first_slot != kNever)
     view.missing_time = packets->get_first_missing_slot(now) - delay_;

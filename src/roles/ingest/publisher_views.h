@@ -57,6 +57,7 @@ class PublisherViews {
   struct FeedViews {
     std::optional<ActivePublisher> active;
     Instant standby_time = kLongAgo;
+    std::optional<StandbyRun> standby_run;
     Instant reservation_time = kLongAgo;
     SuccessionLog succession;
     std::map<std::string, PeerView> peers;  // By ingest.

@@ -14,13 +14,20 @@ constexpr Duration kMaxCopySkew = 1s;
 constexpr size_t kMaxTailPacketCount = 512;
 // Tables and padding are equal in two streams, so most of the payloads that occur once have to be in the tail.
 constexpr size_t kMinMatchesPerMismatch = 4;
+// Clock references are at most 100 ms apart. This allows for the loss of one. In ticks of 27 MHz.
+constexpr uint64_t kMaxPcrStep = 27'000'000 / 5;
+constexpr uint64_t kPcrModulus = (uint64_t{1} << 33) * 300;
 
-std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
+template <class Function>
+auto read_payload(const Epoch& epoch, Sequence sequence, const Function& read) {
   const Packet* const packet = epoch.get_ring().find(sequence);
   const MediaKey* const key = packet != nullptr ? epoch.find_key(packet->get_header().timestamp) : nullptr;
-  if (key == nullptr) return {};
   std::array<uint8_t, kMaxPayloadBytes> buffer{};
-  return hash_payload(packet->decrypt(*key, buffer));
+  return key != nullptr ? read(packet->decrypt(*key, buffer)) : std::nullopt;
+}
+
+std::optional<uint64_t> hash_packet(const Epoch& epoch, Sequence sequence) {
+  return read_payload(epoch, sequence, [](Bytes payload) { return std::optional(hash_payload(payload)); });
 }
 
 // The hashes of the entries of an InputHistory.
@@ -68,7 +75,12 @@ StreamTail read_stream_tail(const Epoch& epoch, Sequence end) {
     if (reversed.runs.size() == StreamTail::kMaxRunCount && hash != reversed.get_last_hash()) break;
     reversed.append_payload(hash);
   }
-  return {{reversed.runs.rbegin(), reversed.runs.rend()}};
+  StreamTail tail{{reversed.runs.rbegin(), reversed.runs.rend()}};
+  // Only padding needs it, and another stream would be decrypted in vain.
+  const bool has_padding = std::ranges::any_of(tail.runs, [&](const auto& run) { return !tail.is_unique(run.hash); });
+  for (uint64_t count = 1; has_padding && count <= packet_count && !tail.clock_reference; ++count)
+    tail.clock_reference = read_payload(epoch, end - count, StreamTail::find_clock_reference);
+  return tail;
 }
 
 std::optional<LastPacket> find_last_packet(const Feed& feed) {
@@ -142,6 +154,19 @@ InputHistory::Iterator find_handover_start(const InputHistory& history, const Bo
   // Input that begins after `last` may be another stream with equal stuffing, or the same short file again.
   const bool has_overlap = history.find_after(time) != history.begin();
   return has_overlap || (match_count == 1 && start != history.end()) ? start : history.begin();
+}
+
+bool may_repeat_tail(const InputHistory& history, const InputHistory::Iterator& first, const StreamTail& tail) {
+  if (first == history.end() || !tail.contains(hash_payload(first->payload))) return false;
+  if (!tail.clock_reference) return true;
+  // A copy goes on with the next clock reference of the predecessor's stream.
+  for (auto entry = first; entry != history.end(); ++entry) {
+    const std::optional<StreamTail::ClockReference> next = StreamTail::find_clock_reference(entry->payload);
+    if (!next || next->pid != tail.clock_reference->pid) continue;
+    const uint64_t step = (next->pcr + kPcrModulus - tail.clock_reference->pcr % kPcrModulus) % kPcrModulus;
+    return std::min(step, kPcrModulus - step) <= kMaxPcrStep;
+  }
+  return true;
 }
 
 const Packet* find_handover_end(const Epoch& epoch, const BoundaryPayload& first) {

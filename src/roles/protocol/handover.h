@@ -46,6 +46,9 @@ std::optional<TailMatch> match_tail(const InputHistory& history, const BoundaryP
 // Without such a match: the entry after the nearest one that equals `last`, or else the first one after its time.
 InputHistory::Iterator find_handover_start(const InputHistory& history, const BoundaryPayload& last);
 
+// True if the input from `first` on may begin with the last payloads of `tail`, which recur, as padding does.
+bool may_repeat_tail(const InputHistory& history, const InputHistory::Iterator& first, const StreamTail& tail);
+
 // The last packet before `first`, the successor's first payload, in a publisher's own `epoch`. Null if none is held.
 const Packet* find_handover_end(const Epoch& epoch, const BoundaryPayload& first);
 

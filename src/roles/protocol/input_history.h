@@ -58,8 +58,21 @@ struct StreamTail {
     }
   };
 
-  std::vector<Run> runs;  // The oldest first.
+  struct ClockReference {
+    uint16_t pid = 0;
+    uint64_t pcr = 0;
 
+    template <class Visitor>
+    void visit_fields(Visitor& visit) {
+      visit(pid, pcr);
+    }
+  };
+
+  std::vector<Run> runs;                            // The oldest first.
+  std::optional<ClockReference> clock_reference{};  // The last one of an MPEG-TS stream. It may precede `runs`.
+
+  // The last one in `payload`.
+  static std::optional<ClockReference> find_clock_reference(Bytes payload);
   void append_payload(uint64_t hash);
   bool contains(uint64_t hash) const { return std::ranges::count(runs, hash, &Run::hash) > 0; }
   bool is_unique(uint64_t hash) const {
@@ -70,7 +83,7 @@ struct StreamTail {
   }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(runs);
+    visit(runs, clock_reference);
     // Nodes pass it on in messages of a limited size.
     if constexpr (requires { visit.reject(); }) {
       if (runs.size() > kMaxRunCount) visit.reject();

@@ -9,6 +9,7 @@
 
 #include "control/admission/protocol/verdict.h"
 #include "core/base/epoch_link.h"
+#include "core/feed/standby_run.h"
 #include "core/wire/link_messages.h"
 #include "roles/protocol/anchor_messages.h"
 #include "roles/protocol/gateway_coverage.h"
@@ -143,11 +144,13 @@ struct PublisherView {
   std::optional<ActivePublisher> active;
   // When the first packet was stamped that a gateway requests and the ingest lacks. Of several ingests, the earliest.
   std::optional<Instant> missing_time;
-  bool is_reserved = false;  // As PublishRequest::awaits_copy, of any standby.
+  bool is_reserved = false;                 // As PublishRequest::awaits_copy, of any standby.
+  std::optional<StandbyRun> standby_run{};  // Of the standby that was heard last.
 
   void merge(const PublisherView& other) {
     has_standby |= other.has_standby;
     is_reserved |= other.is_reserved;
+    if (!standby_run) standby_run = other.standby_run;
     if (other.active && (!active || other.active->is_newer_than(*active))) active = other.active;
     if (other.missing_time) missing_time = std::min(missing_time.value_or(kNever), *other.missing_time);
   }
@@ -158,6 +161,7 @@ struct PublisherView {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(has_standby, active, missing_time, is_reserved);
+    if (has_standby) visit(standby_run);
   }
 };
 
@@ -194,6 +198,7 @@ struct PublishRequest {
   std::optional<Duration> loop_period;  // If its input is a loop.
   std::optional<EpochCut> cut;          // Of `epoch`. It is sent only with `is_takeover`.
   bool is_stopping = false;  // It publishes only what its input has received, so a successor waits and is not refused.
+  std::optional<StandbyRun> standby_run{};  // It is sent only with `is_standby`.
 
   bool has_epoch(EpochId id) const {
     return id == epoch || id == previous_epoch || std::ranges::count(earlier_epochs, id) > 0;
@@ -217,6 +222,7 @@ struct PublishRequest {
           confirmation_time, is_replaced, needs_numbering, awaits_copy, earlier_epochs, probes, anchors, loop_period,
           is_stopping);
     if (is_takeover) visit(cut);
+    if (is_standby) visit(standby_run);
   }
 };
 
@@ -231,9 +237,10 @@ struct PublishReply {
   std::optional<Duration> predecessor_age;
   std::optional<LastPacket> predecessor;  // Until the ingest has a packet of this publisher.
   Instant send_time;
-  PublisherView view;                // The active publisher gets only `has_standby`, and a queued one only `active`.
-  std::optional<Coverage> coverage;  // For a standby: of all gateways, in the epoch of the active publisher.
-  Term highest_term;                 // That the ingest has ever known.
+  // The active publisher gets only `has_standby` and `standby_run`, and a queued one only `active`.
+  PublisherView view;
+  std::optional<Coverage> coverage;            // For a standby: of all gateways, in the epoch of the active publisher.
+  Term highest_term;                           // That the ingest has ever known.
   std::optional<FirstPacket> successor_start;  // Set if another publisher has replaced this one during an outage.
   bool is_predecessor_pending = false;         // The ingest waits for the gateways to name the feed's last packet.
   std::optional<PredecessorEnd> drained_end;  // Of the last publisher that has repaired its packets beside a successor.

@@ -17,6 +17,7 @@ void EpochLinker::continue_epoch(EpochId epoch, Sequence first_sequence, Duratio
     handover_ = {StreamPosition{epoch_, end_}, clock_step, join, true};
   } else if (handover_) {
     handover_->clock_offset += clock_step;
+    if (handover_->grandparent) handover_->grandparent->clock_offset += clock_step;
   }
   begin_record(epoch, first_sequence);
 }
@@ -66,7 +67,8 @@ void EpochLinker::record_link() {
                  .spool_id = publication_.spool_history.value_or(SpoolHistory{}).spool_id,
                  .parent = handover_->parent,
                  .clock_offset = handover_->clock_offset,
-                 .join = handover_->join};
+                 .join = handover_->join,
+                 .grandparent = handover_->grandparent};
 }
 
 // A subscriber that changes to an epoch without a parent comes from one that the publisher did not know.

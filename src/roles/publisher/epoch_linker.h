@@ -14,6 +14,7 @@ struct Handover {
   Duration clock_offset{};  // As in EpochLink.
   EpochJoin join = EpochJoin::kNewStream;
   bool is_parent_complete = false;  // As in JoinFlags.
+  std::optional<GrandparentLink> grandparent{};
 };
 
 // An epoch is linked with its first packet that may air, so no link of one publisher names an empty epoch of its own.

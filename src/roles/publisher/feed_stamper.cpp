@@ -105,6 +105,7 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
   input_fingerprint_ = fingerprint_.add_payload(payload);
   anchors_.add_payload(input.arrival_time, get_input_hash());
   tail_.append_payload(get_input_hash());
+  if (const auto reference = StreamTail::find_clock_reference(payload)) tail_.clock_reference = reference;
   return input_fingerprint_;
 }
 
@@ -205,9 +206,10 @@ void FeedStamper::stamp_history(Instant now, const InputHistory& history, const 
   last_arrival_time_ = start_time;
   stamped_fingerprint_ = first != history.begin() ? (first - 1)->fingerprint : 0;
   reset_checkpoints(start_time, stamped_fingerprint_);
-  if (first != history.begin() && (first - 1)->arrival_time < start_time - kMinPacedLead && first != history.end() &&
-      first->arrival_time < start_time)
-    pacer_.emplace((first - 1)->arrival_time, start_time);
+  if (first != history.end() && first->arrival_time < start_time) {
+    const Instant input_time = first != history.begin() ? (first - 1)->arrival_time : first->arrival_time;
+    if (input_time < start_time - kMinPacedLead) pacer_.emplace(input_time, start_time);
+  }
   for (auto entry = first; entry != history.end(); ++entry)
     stamp_input(now, entry->get_input(), entry->fingerprint, is_on_air);
   stamp_paced_input(now);

@@ -12,6 +12,7 @@
 #include "roles/publisher/publisher_refusal.h"
 #include "roles/publisher/publisher_session.h"
 #include "roles/publisher/standby_monitor.h"
+#include "roles/publisher/standby_run_tracker.h"
 #include "roles/publisher/tentative_input.h"
 #include "roles/publisher/unaired_input_tracker.h"
 #include "transport/connection/dial_options.h"
@@ -110,6 +111,7 @@ class Publisher::State final : public FeedProvider {
       if (!claim_ && !request_.is_replaced) stamper_.review_clock(now);
       review_numbering(now);
       review_role(now);
+      update_standby_run(now);
       if (awaits_numbering_ && is_numbering_due(now)) start_numbering(now);
       announce_epoch();
       update_progress(now);
@@ -148,6 +150,8 @@ class Publisher::State final : public FeedProvider {
     if (awaits_numbering_) start_numbering(now);
     if (awaits_handover_) complete_handover(now);
     if (standby_ && !claim_ && !scheduler_.is_draining()) review_recording(now, 0s);
+    standby_runs_.end_run();
+    request_.standby_run = standby_runs_.get_announcement();
     stamper_.finish();
     scheduler_.set_draining(true);
     finish_time_ = std::min(finish_time_, now);
@@ -260,6 +264,18 @@ class Publisher::State final : public FeedProvider {
     Duration round_trip = Duration::max();
     for (const auto& session : sessions_) round_trip = std::min(round_trip, session->get_min_round_trip());
     if (round_trip != Duration::max()) request_.round_trip = round_trip;
+  }
+
+  void update_standby_run(Instant now) {
+    if (!standby_ || scheduler_.is_draining()) return;
+    const SourceEpoch& epoch = stamper_.get_epoch();
+    const Instant held_time = std::max(now - kMaxInputHoldTime, environment_.start_time);
+    const auto unstamped = history_.find_after(stamper_.get_last_arrival_time());
+    const Instant unknown_time = unstamped != history_.end() ? std::min(unstamped->arrival_time, held_time) : held_time;
+    standby_runs_.update_run(
+        epoch.get_timestamp(unknown_time),
+        epoch.get_timestamp(is_recording_ ? now : std::max(standby_->get_view_time(), unknown_time)));
+    request_.standby_run = standby_runs_.get_announcement();
   }
 
   // After this timeout, packets miss their slots.
@@ -430,17 +446,18 @@ class Publisher::State final : public FeedProvider {
       if (!has_run_beside_predecessor()) last.hash.reset();
     }
     const auto start = match ? match->start : find_handover_start(history_, last);
-    const auto first = std::max(start, stamper_.find_first_usable(now, history_));
+    auto first = std::max(start, stamper_.find_first_usable(now, history_));
+    const bool is_other_input =
+        !match && copy_detector_ && copy_detector_->is_other_input(last.time, stamper_.get_delay());
+    if (options_.airs_whole_input && !match && !last.is_lag_measured && first == start) first = history_.begin();
     Handover handover = estimate_handover(first != history_.end() ? first->arrival_time : now);
-    const bool may_repeat_padding = first != history_.end() && last.tail.contains(hash_payload(first->payload));
     if (match && match->is_exact) {
       handover.join = first == start ? EpochJoin::kExact : EpochJoin::kNewStream;
       if (first == start) handover.clock_offset += (start - 1)->arrival_time - last.time;
-    } else if (!match && copy_detector_ && copy_detector_->is_other_input(last.time, stamper_.get_delay()) &&
-               !may_repeat_padding) {
+    } else if (is_other_input && !may_repeat_tail(history_, first, last.tail)) {
       handover.join = EpochJoin::kNewStream;
     }
-    // Input that is skipped only for its time may be all that a pipe has, and no other epoch has it.
+    // No other epoch has the input that is skipped only for its time.
     if (!match && first != history_.begin() && (first - 1)->arrival_time > stamper_.get_last_arrival_time())
       tentative_.keep_waiting_input();
     if (handover.join == EpochJoin::kExact && handover.parent && !handover.is_parent_complete)
@@ -492,6 +509,7 @@ class Publisher::State final : public FeedProvider {
       }
       if (!reply || !session->is_reply_current()) continue;
       is_paired_ |= reply->view.has_standby;
+      if (reply->view.standby_run && !standby_) standby_runs_.add_other_run(*reply->view.standby_run);
       has_acceptance |= reply->verdict.decision == Decision::kAccepted;
       if (!is_standby(reply->verdict)) continue;
       standby_reply = reply;
@@ -528,6 +546,7 @@ class Publisher::State final : public FeedProvider {
     if (!needs_recording) return stamper_.replace_epoch(now);
     spdlog::warn("the standby of feed {} hears of no active publisher, so it records its input", options_.feed);
     linker_.raise_role(EpochRole::kStandby);
+    standby_runs_.note_recording();
     const auto first = history_.find_after(stamper_.get_last_arrival_time());
     if (first != history_.end()) stamper_.stamp_history(now, history_, first, first->arrival_time, false);
   }
@@ -567,10 +586,17 @@ class Publisher::State final : public FeedProvider {
     const std::optional<EpochCut>& cut = takeover.cut;
     if (!cut) return estimate_handover(takeover.start_time);
     const Instant cut_time = cut->is_seamless ? takeover.start_time : takeover.checkpoint.time;
-    return {.parent = StreamPosition{cut->epoch, cut->end},
-            .clock_offset = stamper_.get_epoch().get_timestamp(cut_time) - takeover.checkpoint.timestamp,
-            .join = takeover.join,
-            .is_parent_complete = takeover.is_parent_complete};
+    const WallTime timestamp = stamper_.get_epoch().get_timestamp(cut_time);
+    Handover handover{.parent = StreamPosition{cut->epoch, cut->end},
+                      .clock_offset = timestamp - takeover.checkpoint.timestamp,
+                      .join = takeover.join,
+                      .is_parent_complete = takeover.is_parent_complete};
+    if (const std::optional<EpochCut> bypassing = standby_.value().find_bypassing_cut(*cut)) {
+      handover.grandparent = {{bypassing->epoch, bypassing->end},
+                              timestamp - bypassing->timestamp,
+                              bypassing->is_seamless ? takeover.join : EpochJoin::kEstimated};
+    }
+    return handover;
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
@@ -600,6 +626,7 @@ class Publisher::State final : public FeedProvider {
     spdlog::warn("taking over feed {} ({}) {}", options_.feed, claim.reason,
                  cut && cut->is_seamless ? "in the same stream" : "at a keyframe");
     standby_.reset();
+    standby_runs_.end_run();
     predecessor_.follow_packet({});
     stamper_.get_anchors().clear_log();
     PublicationState& publication = stamper_.get_publication();
@@ -717,6 +744,7 @@ class Publisher::State final : public FeedProvider {
   Instant replacement_end_time_ = kNever;  // Until then, a replaced epoch is repaired.
   bool is_paired_ = options_.is_standby;   // The feed has had a standby.
   UnairedInputTracker unaired_input_{environment_.seed};
+  StandbyRunTracker standby_runs_{stamper_.get_publication(), environment_.seed};
   InputHistory history_;
   TentativeInput tentative_{options_, random_};
   std::optional<CopyDetector> copy_detector_;  // Until the first packet airs.

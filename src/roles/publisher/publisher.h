@@ -36,6 +36,8 @@ struct PublisherOptions {
   std::function<void(const PacketHeader& header, Bytes payload)> on_tentative_packet;
   // How long the input can hold a packet that it has received.
   std::function<Duration()> get_input_delay;
+  // The input is a file or a pipe. Unless it is a copy, what it delivers before the predecessor's end airs afterwards.
+  bool airs_whole_input = false;
 };
 
 // Within an epoch, timestamps advance with the monotonic clock. A step of the wall clock starts the next epoch.

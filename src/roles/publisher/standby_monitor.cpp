@@ -268,6 +268,8 @@ std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& hi
   if (const std::optional<Alignment> best = find_alignment(history)) return std::max(best->get_offset(), Duration{});
   // After an outage, a later copy is still at a time of which there are no checkpoints.
   if (has_same_stream_ && view_time_ < first_view_time_ + input_lag_ + kInputTimeout) return input_lag_;
+  // An input that has ended is no other stream just because its matching packets have left `history`.
+  if (has_same_stream_ && history.find_after(view_time_ - kInputTimeout) == history.end()) return input_lag_;
   return {};
 }
 
@@ -376,9 +378,10 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
   return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen, keyframe};
 }
 
-// In a loop, the times have chosen the pass.
+// In a loop, the times have chosen the pass. In the same stream, they have chosen a keyframe that may have aired.
 void StandbyMonitor::classify_join(const InputHistory& history, Takeover& takeover) const {
   takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
+  if (has_same_stream_) takeover.join = EpochJoin::kEstimated;
   if (!takeover.cut->is_seamless) return;
   const bool is_unique = !active_->loop_period && history.find_unique_index(takeover.checkpoint.fingerprint);
   takeover.join = is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
@@ -388,9 +391,17 @@ std::optional<EpochCut> StandbyMonitor::find_inherited_cut(const EpochCut& cut) 
   const bool is_known_to_gateways = coverage_ && coverage_->epoch == cut.epoch;
   if (!active_ || !active_->cut || active_->epoch != cut.epoch || is_known_to_gateways) return {};
   EpochCut inherited = *active_->cut;
-  inherited.is_seamless &=
-      cut.is_seamless && !active_->checkpoints.empty() && cut.end == active_->checkpoints.front().end;
+  inherited.is_seamless = find_bypassing_cut(cut).value_or(EpochCut{}).is_seamless;
   return inherited;
+}
+
+std::optional<EpochCut> StandbyMonitor::find_bypassing_cut(const EpochCut& cut) const {
+  if (!active_ || !active_->cut || active_->epoch != cut.epoch || active_->checkpoints.empty() ||
+      cut.end != active_->checkpoints.front().end)
+    return {};
+  EpochCut bypassing = *active_->cut;
+  bypassing.is_seamless &= cut.is_seamless;
+  return bypassing;
 }
 
 std::optional<InputHistory::Iterator> StandbyMonitor::find_newest_position(const InputHistory& history) const {

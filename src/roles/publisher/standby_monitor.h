@@ -46,6 +46,10 @@ class StandbyMonitor {
   std::optional<Takeover> find_takeover(Instant now, const InputHistory& history, Duration delay);
   // As EpochInfo::inherited_cut, for a takeover with `cut`.
   std::optional<EpochCut> find_inherited_cut(const EpochCut& cut) const;
+  // The cut of the takeover that `cut` ends before its first packet, if it does. It is seamless only if both are.
+  std::optional<EpochCut> find_bypassing_cut(const EpochCut& cut) const;
+  // When the newest request was sent that an ingest has answered in time.
+  Instant get_view_time() const { return view_time_; }
   // As the last publisher that was compared.
   bool has_same_stream() const { return has_same_stream_; }
   uint64_t get_term() const { return term_; }

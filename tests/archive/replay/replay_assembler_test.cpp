@@ -202,6 +202,71 @@ TEST(ReplayAssembler, AFillEndsAtTheNextSegmentsFirstBytes) {
   EXPECT_TRUE(assembly.is_complete());
 }
 
+Buffer encode_block(char character) { return Buffer(concatenate({Buffer(15, 0xff), encode_byte(character)})); }
+
+std::string decode_blocks(const Assembly& assembly) {
+  std::string text = assembly.join_payloads();
+  std::erase(text, '\xff');
+  return text;
+}
+
+TEST(ReplayAssembler, RepeatsNoBytesOfAnotherFormatAtATakeoverWithOtherDatagrams) {
+  const auto assemble = [](const std::string& replaced, const std::string& successor) {
+    return assemble_takeover({replaced}, 1, {successor, 500ms}, EpochJoin::kNewStream, 0s, encode_block);
+  };
+  const Assembly whole = assemble("a&bc&de&fg&hi&j", "efghijk");
+  EXPECT_EQ(decode_blocks(whole), "abcdefghijk");
+  EXPECT_TRUE(whole.is_complete());
+  EXPECT_EQ(decode_blocks(assemble("a&bc&de", "e&f&gh&i&j")), "abcdefghij");
+  // The successor has aired "b" again, and the replay adds no further repetition.
+  EXPECT_EQ(decode_blocks(assemble("a&bc&de&fg&h", "bcdefghij")), "abbcdefghij");
+  const Assembly partial = assemble("a&bc&de&f", "defg");
+  EXPECT_EQ(decode_blocks(partial), "abdefg");
+  EXPECT_EQ(decode_blocks({partial.alternates.at(Reason::kPartial)}), "cd");
+}
+
+TEST(ReplayAssembler, AFillOfAnotherFormatStartsAfterTheChainsLastBytes) {
+  const auto assemble = [](const std::string& side) {
+    return decode_blocks(assemble_unlinked({{"abcdef"}, {side, 500ms}}, EpochRole::kStandby, encode_block));
+  };
+  EXPECT_EQ(assemble("c&de&fg&hi&j"), "abcdefghij");
+  EXPECT_EQ(assemble("W&XY&Z"), "abcdefWXYZ");
+}
+
+TEST(ReplayAssembler, AnOverlapOfAFewBytesIsACut) {
+  const Assembly assembly = assemble_takeover({"a&bc&d"}, 1, {"d&ef&g", 500ms}, EpochJoin::kNewStream);
+  EXPECT_ASSEMBLY(assembly, "abcddefg");
+  EXPECT_EQ(assembly.cut_count, 1U);
+}
+
+// One stream of which each input has lost every letter of the other gives the same recordings.
+TEST(ReplayAssembler, TwoEncodersThatShareManyDatagramsAreUnorderedWithoutNumbers) {
+  const Assembly assembly = assemble_unlinked({{"01a23b45c67d89"}, {"01A23B45C67D89"}});
+  EXPECT_ASSEMBLY(assembly, "01a23b45c67d89 unordered:01A23B45C67D89");
+}
+
+TEST(ReplayAssembler, RtpNumbersTellTwoEncodersThatShareManyDatagramsFromLosses) {
+  const Assembly assembly =
+      assemble_unlinked({{.payloads = "01a23b45c67d89", .has_rtp_numbers = true}, {"01A23B45C67D89"}});
+  EXPECT_ASSEMBLY(assembly, "01a23b45c67d89 other_stream:01A23B45C67D89");
+}
+
+// The lower-case letters are equal audio with a PCR.
+TEST(ReplayAssembler, ContinuityCountersTellTwoEncodersThatShareManyDatagramsFromLosses) {
+  const auto assemble = [](uint8_t counter_step) {
+    std::vector recordings{record_input({"a0b1c2d3e"}, encode_ts_packet),
+                           record_input({"a5b6c7d8e"}, encode_ts_packet)};
+    for (TestRecording& recording : recordings) {
+      for (TestRecording::Packet& packet : recording.packets)
+        ts_set_cc(packet.payload.data(), static_cast<uint8_t>(packet.sequence * counter_step));
+    }
+    recordings[0].link_as_root();
+    return assemble_recordings(recordings);
+  };
+  EXPECT_EQ(decode_ts_packets({assemble(1).alternates.at(Reason::kOtherStream)}), "a5b6c7d8e");
+  EXPECT_FALSE(assemble(2).is_complete());
+}
+
 // The digits are the slices of an equal still picture, and have no PCR.
 TEST(ReplayAssembler, AnEqualStillPictureDoesNotInterleaveTwoEncoders) {
   const std::string first = "a0123b456c789d+-*e";

@@ -1,6 +1,4 @@
 // A replay is complete only on proof, and a deletion leaves nothing of its selection to be served.
-#include <gtest/gtest-spi.h>
-
 #include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
@@ -502,18 +500,40 @@ TEST_F(ReplayCompleteness, AReplacedPublishersBacklogFillsAHoleInTheInputOfItsSt
   EXPECT_EQ(main_.saved.size(), 2000U);
 }
 
-// An open bug.
-TEST(ReplayQuorum, ARestartWhileAnotherArchiveIsDownLeavesAReplayComplete) {
-  TestCluster cluster;
-  cluster.start_publisher();
-  cluster.publish_for(2s);
-  ASSERT_TRUE(cluster.wait_until_saved());
-  for (const size_t index : {0U, 1U}) cluster.kill_archive(index);
-  cluster.start_archive(1);
-  cluster.run_for(5s);
-  const ReplayRecord record = cluster.replay();
-  EXPECT_EQ(record.packets, cluster.published);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record.is_complete()), "is_complete");
+// Archives 0 and 1 save an epoch while archive 2 is cut off. Then archive 0 fails, and archive 1 restarts. Archives 1
+// and 2 have the same state as if that epoch had never existed and the disk had not been restored.
+TEST(ReplayQuorum, AnArchiveThatRestartsWhileAnotherIsDownCannotVouchForItsDisk) {
+  for (const bool is_restored : {false, true}) {
+    TestCluster cluster;
+    cluster.start_publisher();
+    cluster.publish_for(2s);
+    cluster.saver->finish();
+    ASSERT_TRUE(cluster.wait_until_saved());
+    cluster.run_for(5s);
+    const EpochRanges first_packets = cluster.published;
+    const SimulatedFileSystem snapshot(*cluster.archives[1].file_system);
+    cluster.archives[2].is_cut_off = true;
+    if (is_restored) {
+      cluster.kill_publisher();
+      cluster.start_publisher();
+      cluster.publish_for(2s);
+      ASSERT_TRUE(cluster.wait_until_saved(20s));
+    }
+    cluster.kill_publisher();
+    cluster.kill_archive(0);
+    cluster.restore_archive(1, snapshot);
+    cluster.archives[2].is_cut_off = false;
+    cluster.run_for(10s);
+    const ReplayRecord record = cluster.replay();
+    EXPECT_EQ(record.packets, first_packets);
+    EXPECT_FALSE(record.is_complete());
+    EXPECT_NE(record.result->problems.at(0).find("cannot vouch"), std::string::npos);
+    cluster.start_archive(0);
+    cluster.run_for(10s);
+    const ReplayRecord later_record = cluster.replay();
+    EXPECT_EQ(later_record.packets, cluster.saved);
+    EXPECT_TRUE(later_record.is_complete());
+  }
 }
 
 TEST_F(ReplayCompleteness, ADeletionIsUnfinishedIfItsTimeLiesAmongUnsavedPackets) {
@@ -627,6 +647,104 @@ TEST_F(ReplayCompleteness, AHandoverWithoutALinkRepeatsNoneOfThePredecessorsLast
   standby_.stop();
   expect_replay({kFeed}, true, "0-349");
   EXPECT_EQ(replay_payloads(cluster_).result->duplicate_count, 50U);
+}
+
+TEST_F(ReplayCompleteness, AKeyframeTakeoverWithoutALinkRepeatsNoneOfThePredecessorsPayloads) {
+  standby_.start();
+  publish(200);
+  for (const auto& [first_index, count] : {std::pair(170U, 1U), std::pair(260U, 10U)}) {
+    standby_.start_epoch(main_.make_cut(standby_, false));
+    for (uint64_t index = first_index; index < first_index + count; ++index) standby_.publish({0, index});
+    cluster_.run_for(2s);
+    main_.start_epoch();
+    publish(100);
+    standby_.stand_by();
+  }
+  main_.stop();
+  standby_.stop();
+  expect_replay({kFeed}, true, "0-399");
+}
+
+class FilledHoles : public ReplayCompleteness {
+ protected:
+  // The main publisher's packets for the payloads 100 to 119 are deleted. The sets have what each input loses.
+  PayloadRecord replay_hole(const std::set<uint64_t>& main_losses, const std::set<uint64_t>& standby_losses,
+                            bool has_rtp_numbers = false) {
+    standby_.is_accepted = standby_.has_live_path = false;
+    standby_.start();
+    for (uint64_t index = 0; index < 300; ++index) {
+      for (const auto& [publisher, losses] : {std::pair(&main_, main_losses), std::pair(&standby_, standby_losses)}) {
+        const uint8_t rtp_step = !has_rtp_numbers ? 0 : losses.contains(index - 1) ? 2 : 1;
+        if (!losses.contains(index)) publisher->publish({0, index}, {}, rtp_step);
+      }
+      cluster_.run_for(kPacketInterval);
+    }
+    main_.stop();
+    standby_.stop();
+    const auto find_sequence = [&](uint64_t index) {
+      const std::vector<PayloadId>& payloads = main_.published.at(main_.epoch);
+      return static_cast<Sequence>(std::ranges::find(payloads, PayloadId{0, index}) - payloads.begin());
+    };
+    hole_ = {{main_.epoch, {{find_sequence(100), find_sequence(120)}}}};
+    EXPECT_FALSE(cluster_
+                     .delete_packets({.feed = kFeed,
+                                      .epoch = main_.epoch,
+                                      .first_sequence = find_sequence(100),
+                                      .last_sequence = find_sequence(119)})
+                     .error);
+    return replay_payloads(cluster_);
+  }
+
+  EpochRanges hole_;
+};
+
+TEST_F(FilledHoles, AreNoGapIfTheStandbyHasAsManyPackets) {
+  const PayloadRecord replay = replay_hole({}, {50});
+  EXPECT_EQ(replay.format_runs(), "0-299");
+  EXPECT_EQ(replay.filled, hole_);
+  EXPECT_TRUE(replay.gaps.empty());
+  EXPECT_TRUE(replay.is_complete());
+}
+
+TEST_F(FilledHoles, AreAGapIfTheStandbyHasFewer) {
+  const PayloadRecord replay = replay_hole({}, {110});
+  EXPECT_EQ(replay.format_runs(), "0-109 111-299");
+  EXPECT_EQ(replay.gaps, hole_);
+  EXPECT_FALSE(replay.is_complete());
+}
+
+TEST_F(FilledHoles, AreAGapIfBothInputsMayHaveLostAsMany) {
+  const PayloadRecord replay = replay_hole({50, 105}, {110});
+  EXPECT_EQ(replay.format_runs(), "0-109 111-299");
+  EXPECT_EQ(replay.gaps, hole_);
+}
+
+TEST_F(FilledHoles, AreNoGapBesideALossyInputIfRtpNumbersAreConsecutive) {
+  const PayloadRecord replay = replay_hole({50, 105}, {}, true);
+  EXPECT_EQ(replay.format_runs(), "0-299");
+  EXPECT_EQ(replay.filled, hole_);
+  EXPECT_TRUE(replay.is_complete());
+}
+
+TEST_F(ReplayCompleteness, ATakeoverFromAnEmptyEpochThatNoArchiveKnowsIsNoFork) {
+  main_.get_record().link = {.epoch = main_.epoch, .term = {1}};
+  standby_.start();
+  publish(200);
+  const StreamPosition position{main_.epoch, 200};
+  standby_.get_record().link = {.epoch = standby_.epoch,
+                                .term = {3},
+                                .parent = StreamPosition{EpochId{2}, 0},
+                                .join = EpochJoin::kExact,
+                                .grandparent = GrandparentLink{position, 10ms, EpochJoin::kExact}};
+  publish({&main_, &standby_}, 50);
+  main_.stop();
+  publish({&standby_}, 150);
+  standby_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_EQ(replay.format_runs(), "0-399");
+  EXPECT_TRUE(replay.forks.empty());
+  EXPECT_EQ(replay.sources.back().second.join, EpochJoin::kExact);
+  EXPECT_TRUE(replay.is_complete());
 }
 
 TEST_F(ReplayCompleteness, TheLagOfALaterCopyAtAnExactJoinIsNoPause) {

@@ -83,6 +83,56 @@ TEST_F(PairedLinkTest, AStandbysRecordingHasOnlyARole) {
   EXPECT_EQ(record.link, std::nullopt);
 }
 
+TEST_F(PairedLinkTest, TheActivePublisherLearnsOfAStandbysRunUpToItsFirstRecording) {
+  encode_for(6s);
+  const StandbyRun first_run = standby_.publication->standby_run.value();
+  const std::vector<StandbyRun>& reported = main_.publication->other_standby_runs;
+  ASSERT_EQ(reported.size(), 1U);
+  EXPECT_EQ(reported[0].id, first_run.id);
+  EXPECT_GT(reported[0].unknown_start, standby_.publisher->get_timestamp(network_.get_time() - 5s));
+  cut_off(kStandby);
+  encode_for(4s);
+  cut_links_.clear();
+  encode_for(8s);
+  EXPECT_LE(reported[0].unknown_start, standby_.headers.begin()->second.timestamp);
+  EXPECT_GT(standby_.publication->standby_run->unknown_start, standby_.headers.rbegin()->second.timestamp);
+  kill_publisher(main_);
+  encode_for(2s);
+  EXPECT_EQ(standby_.publication->standby_run->id, first_run.id);
+  EXPECT_TRUE(standby_.publication->standby_run->has_ended);
+}
+
+// Only the small requests of the first standby arrive before it fails too.
+TEST_F(PairedLinkTest, ATakeoverFromAnEpochWithoutAiredPacketsAlsoNamesThatEpochsParent) {
+  encode_for(2s);
+  const EpochId first_epoch = main_.publisher->get_epoch();
+  const auto get_payload = main_.encoder.get_payload;
+  cut_links_ = {{kGateway, kIngest0}, {kGateway, kIngest1}};
+  main_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
+  while (standby_.acceptance_count == 0) encode_for(kPacketInterval);
+  main_.encoder.get_payload = get_payload;
+  encode_for(200ms);
+  const EpochLink bypassed = get_current_link(standby_);
+  kill_publisher(standby_);
+  encode_for(3s);
+  const EpochLink link = get_current_link(main_);
+  EXPECT_EQ(link.parent, (StreamPosition{bypassed.epoch, 0}));
+  EXPECT_EQ(link.grandparent.value().parent, bypassed.parent);
+  EXPECT_EQ(link.grandparent->parent.epoch, first_epoch);
+}
+
+// The batch with the standby's last payloads stays in its history after all payloads that match a checkpoint.
+TEST_F(PairedLinkTest, AStandbyWithALaterCopyDoesNotTakeOverAfterBothInputsHaveEnded) {
+  standby_.encoder.latency_packets = 60;
+  main_.encoder.hold_packets = 60;
+  encode_for(3000ms);
+  main_.encoder.get_payload = [](uint64_t) { return std::nullopt; };
+  encode_for(5ms);
+  standby_.encoder.get_payload = main_.encoder.get_payload;
+  encode_for(8s);
+  EXPECT_EQ(standby_.acceptance_count, 0U);
+}
+
 TEST_F(PairedLinkTest, AClockStepContinuesExactly) {
   encode_for(2s);
   main_.clock_step = 500ms;

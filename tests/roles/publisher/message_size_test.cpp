@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "roles/protocol/publish_messages.h"
+#include "transport/connection/connection.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr uint64_t kLargeNumber = ~uint64_t{0};
+constexpr EpochId kEpoch{kLargeNumber};
+constexpr Sequence kSequence = Sequence{1} << 40;
+constexpr Instant kTime{24h * 365};
+constexpr WallTime kTimestamp{1'800'000'000s};
+
+TEST(PublishMessages, TheLongestRequestFitsInADatagram) {
+  const StreamTail tail{std::vector(StreamTail::kMaxRunCount, StreamTail::Run{kLargeNumber, 100'000}),
+                        StreamTail::ClockReference{0x1ffe, uint64_t{300} << 33}};
+  const Checkpoint checkpoint{kEpoch, kSequence, kTimestamp, kTime, kLargeNumber, kLargeNumber};
+  PublishRequest request{
+      .feed = std::string(kMaxNameBytes, 'a'),
+      .epoch = kEpoch,
+      .previous_epoch = kEpoch,
+      .send_time = kTime,
+      .acceptance_time = kTime,
+      .term = {1000, kTimestamp, kLargeNumber},
+      .is_takeover = true,
+      .replaced_epoch = kEpoch,
+      .checkpoints = {checkpoint, checkpoint},
+      .content_time = kTime,
+      .round_trip = 1s,
+      .final_packet = LastPacket{{kEpoch, kSequence, kTimestamp, tail}, kTime},
+      .activity = {kLargeNumber, kTime, kTime, kTime},
+      .first_packet = FirstPacket{kTime, kLargeNumber},
+      .confirmation_time = kTime,
+      .earlier_epochs = std::vector(PublishRequest::kMaxEarlierEpochCount, kEpoch),
+      .anchors = DigestList{kSequence, std::vector(DigestList::kMaxEntryCount, TimedDigest{kLargeNumber, 30'000})},
+      .loop_period = 30s,
+      .cut = EpochCut{kEpoch, kSequence, kTimestamp, true, kTimestamp, kTimestamp}};
+  request.activity.process_id = request.activity.spool_id = kLargeNumber;
+  // The values of the activity's segments are all numbers of at most ten bytes.
+  const size_t segment_bytes = PublisherActivity::kMaxSegmentCount * sizeof(AirSegment) * 10 / 8;
+  EXPECT_LE(encode_message(request).size() + segment_bytes, kMaxMessageBytes);
+}
+
+}  // namespace
+}  // namespace feedrelay
