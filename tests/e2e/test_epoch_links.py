@@ -170,7 +170,8 @@ def test_a_replay_waits_for_a_standby_that_has_reached_only_the_ingests(network,
     assert network.stop_process("first") == 0
     assert venue.run_replay() == (4, b"".join(venue.sent["first"]))
     [incomplete] = venue.read_events("replay", "incomplete")
-    assert len(incomplete["open_epochs"]) == 1
+    [run_id] = incomplete["open_epochs"]
+    assert f"delete --epoch {run_id} " in incomplete["problems"][0]
 
     (network.directory / "second.jsonl").unlink()
     venue.start_publisher("second", "--standby")

@@ -177,7 +177,8 @@ class ReplaySession final : private ReplayListener {
                        {"packets", result_.packet_count},
                        {"duplicates", result_.duplicate_count},
                        {"alternates", result_.alternate_count},
-                       {"open_epochs", result_.open_epochs}};
+                       {"open_epochs", EventFields::array()}};
+    for (const EpochId epoch : result_.open_epochs) fields["open_epochs"].push_back(static_cast<uint64_t>(epoch));
     if (!result_.problems.empty()) fields["problems"] = result_.problems;
     return fields;
   }

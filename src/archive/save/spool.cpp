@@ -50,8 +50,6 @@ RangeSet merge_closest_ranges(RangeSet packets) {
   return merged;
 }
 
-bool lacks_marks(const OfferedEpoch& offered) { return !offered.marks && offered.first_unsaved < kEndOfSequences; }
-
 }  // namespace
 
 Spool::Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
@@ -545,7 +543,9 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
   for (size_t count = 0; count < earlier.size() && epochs.size() < kMaxOfferedEpochs; ++count)
     epochs.push_back(describe_epoch(now, earlier[(offer_start_index_ + count) % earlier.size()], kEndOfSequences));
   // Archives record nothing of an epoch without marks, so the others must not vouch that the spool has no further one.
-  if (std::ranges::any_of(epochs, lacks_marks)) {
+  if (std::ranges::any_of(epochs, [](const OfferedEpoch& offered) {
+        return !offered.marks && offered.first_unsaved < kEndOfSequences;
+      })) {
     for (OfferedEpoch& offered : epochs) {
       if (offered.marks && !offered.marks->has_ended) offered.marks->is_offered = false;
     }
@@ -554,7 +554,11 @@ std::vector<OfferedEpoch> Spool::describe_epochs(Instant now) const {
 }
 
 bool Spool::are_all_epochs_described(const std::vector<OfferedEpoch>& offered) const {
-  return offered.size() < kMaxOfferedEpochs && std::ranges::none_of(offered, lacks_marks);
+  // The current epoch is still offered after its marks have been released.
+  const auto is_described = [this](const OfferedEpoch& epoch) {
+    return epoch.marks || !unsaved_.contains(epoch.epoch);
+  };
+  return offered.size() < kMaxOfferedEpochs && std::ranges::all_of(offered, is_described);
 }
 
 // Those with unsaved packets, and then those of which only the end is unsaved.

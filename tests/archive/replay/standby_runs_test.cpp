@@ -73,6 +73,16 @@ TEST_F(StandbyRuns, APauseThatSuchAStandbyMayFillIsIncomplete) {
   expect_replay(true, "0-299", {});
 }
 
+TEST_F(StandbyRuns, ARunEndsAfterItsRecordingHasLeftTheSpool) {
+  publish_with_loss(100);
+  standby_.stand_by();
+  standby_.has_bulk_path = true;
+  cluster_.run_for(20s);
+  expect_replay(true, "0-299", {kRunId});
+  stop_standby();
+  expect_replay(true, "0-299", {});
+}
+
 TEST_F(StandbyRuns, AnArchiveWithANewDiskLearnsOfTheRunFromItsPeer) {
   publish_with_loss(100);
   for (const size_t index : {0U, 1U}) {
