@@ -168,6 +168,7 @@ class ChainBuilder {
     std::ranges::stable_sort(rivals, {}, &Node::rival_depth);
     for (const Node* node : rivals) {
       SideRange& side = add_side_range(*node, node->segment.packets);
+      if (node->link->join == EpochJoin::kExact) side.exact_parent = node->link->parent;
       side.is_rival = node->is_rival;
       side.fork_epoch = node->fork_epoch;
       set_air_time(*node, AirTime::make_range(node->segment.start_time, node->segment.end_time), side);

@@ -27,7 +27,8 @@ struct SideRange {
   SequenceRange packets;
   EpochRole role = EpochRole::kUnknown;
   StreamRelation relation = StreamRelation::kUnknown;
-  Duration offset{};  // The chain's time of a payload minus this range's, by an exact link.
+  Duration offset{};                           // The chain's time of a payload minus this range's, by an exact link.
+  std::optional<StreamPosition> exact_parent;  // Of a segment that a rival has displaced, by an exact link.
   // The segment that a link puts directly after the range: its epoch and first packet.
   std::optional<std::pair<EpochId, Sequence>> next_packet;
   bool is_next_packet_exact = false;  // It continues the range's stream.

@@ -202,8 +202,11 @@ PlacementInput ReplayAssembler::make_input(ReplayPackets chain, const Window& wi
   };
   if (previous_indexes_[window.part_index] && !window.state.has_started) {
     input.start_index = find_packet(part.stream.epoch, window.packets.front().record.sequence - 1);
-    if (input.start_index) ++*input.start_index;
+  } else if (const std::optional<StreamPosition>& parent = part.side->exact_parent;
+             parent && window.packets.front().record.sequence == part.side->packets.begin) {
+    input.start_index = find_packet(parent->epoch, parent->end - 1);
   }
+  if (input.start_index) ++*input.start_index;
   if (part.side->next_packet && window.has_ended && window.packets.back().record.sequence + 1 == part.side->packets.end)
     input.end_index = find_packet(part.side->next_packet->first, part.side->next_packet->second);
   return input;

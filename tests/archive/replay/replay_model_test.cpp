@@ -372,6 +372,8 @@ auto list_seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_seeds());
+// A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.
+INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320));
 
 }  // namespace
 }  // namespace feedrelay
