@@ -161,7 +161,7 @@ bool may_repeat_tail(const InputHistory& history, const InputHistory::Iterator& 
   if (!tail.clock_reference) return true;
   // A copy goes on with the next clock reference of the predecessor's stream.
   for (auto entry = first; entry != history.end(); ++entry) {
-    const std::optional<StreamTail::ClockReference> next = StreamTail::find_clock_reference(entry->payload);
+    const std::optional<ClockReference> next = StreamTail::find_clock_reference(entry->payload);
     if (!next || next->pid != tail.clock_reference->pid) continue;
     const uint64_t step = (next->pcr + kPcrModulus - tail.clock_reference->pcr % kPcrModulus) % kPcrModulus;
     return std::min(step, kPcrModulus - step) <= kMaxPcrStep;

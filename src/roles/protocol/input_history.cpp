@@ -14,7 +14,7 @@ uint64_t hash_payload(Bytes payload) {
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()}) >> 22;
 }
 
-std::optional<StreamTail::ClockReference> StreamTail::find_clock_reference(Bytes payload) {
+std::optional<ClockReference> StreamTail::find_clock_reference(Bytes payload) {
   for (size_t end = payload.size() % kTsPacketBytes == 0 ? payload.size() : 0; end > 0; end -= kTsPacketBytes) {
     const std::optional<TsPacket> packet = TsPacket::parse(payload.subspan(end - kTsPacketBytes, kTsPacketBytes));
     if (!packet) break;

@@ -43,6 +43,17 @@ class StreamFingerprint {
   uint64_t payload_hash_ = 0;
 };
 
+// A PCR of MPEG-TS.
+struct ClockReference {
+  uint16_t pid = 0;
+  uint64_t pcr = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(pid, pcr);
+  }
+};
+
 // The last payloads of a stream, by which a successor finds its end.
 struct StreamTail {
   static constexpr size_t kMaxRunCount = 12;
@@ -55,16 +66,6 @@ struct StreamTail {
     template <class Visitor>
     void visit_fields(Visitor& visit) {
       visit(hash, count);
-    }
-  };
-
-  struct ClockReference {
-    uint16_t pid = 0;
-    uint64_t pcr = 0;
-
-    template <class Visitor>
-    void visit_fields(Visitor& visit) {
-      visit(pid, pcr);
     }
   };
 

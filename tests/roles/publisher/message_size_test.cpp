@@ -14,7 +14,7 @@ constexpr WallTime kTimestamp{1'800'000'000s};
 
 TEST(PublishMessages, TheLongestRequestFitsInADatagram) {
   const StreamTail tail{std::vector(StreamTail::kMaxRunCount, StreamTail::Run{kLargeNumber, 100'000}),
-                        StreamTail::ClockReference{0x1ffe, uint64_t{300} << 33}};
+                        ClockReference{0x1ffe, uint64_t{300} << 33}};
   const Checkpoint checkpoint{kEpoch, kSequence, kTimestamp, kTime, kLargeNumber, kLargeNumber};
   PublishRequest request{
       .feed = std::string(kMaxNameBytes, 'a'),
