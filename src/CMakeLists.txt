@@ -1,7 +1,7 @@
 # Each module may depend only on the modules before it.
 foreach(directory
     core/base core/wire core/security core/config core/feed
-    transport/connection transport/link transport/bulk
+    transport/connection transport/link transport/bulk transport/srt
     platform
     control/routing control/admission
     roles archive media

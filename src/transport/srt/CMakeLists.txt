@@ -1,0 +1,1 @@
+add_module(srt_protocol feedrelay_connection)

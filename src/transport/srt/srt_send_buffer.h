@@ -1,0 +1,124 @@
+// The packets of one SRT sender: which to send or retransmit next, and which the receiver has not got in time.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/units.h"
+#include "transport/srt/srt_keys.h"
+
+namespace feedrelay {
+
+// Plaintext, which the senders of one feed share.
+using SrtPayload = std::shared_ptr<const Buffer>;
+
+struct SrtSendCounters {
+  uint64_t sent_packets = 0;  // Without retransmissions.
+  uint64_t retransmitted_packets = 0;
+  // The rest count payloads, of which the receiver lacks at least a part.
+  uint64_t late_payloads = 0;         // Not sent, because this host ran too late.
+  uint64_t blocked_payloads = 0;      // Not sent, because the receiver took no more.
+  uint64_t unconfirmed_payloads = 0;  // Sent, and not acknowledged in time.
+  // Those three, and the payloads that wait for their first transmission.
+  uint64_t unwritten_payloads = 0;
+  uint64_t unwritten_bytes = 0;
+};
+
+// A packet's index is its sequence number minus the initial one, without a wrap.
+class SrtSendBuffer {
+ public:
+  struct Entry {
+    SrtPayload payload;
+    Instant due_time;   // When the receiver is to output it.
+    Instant send_time;  // Before the first transmission, the earliest one. Then that of the last one.
+    int64_t index = kNoIndex;
+    uint32_t payload_number = 0;  // The same for the parts of one payload.
+    uint16_t offset = 0;
+    uint16_t size = 0;
+    uint8_t send_count = 0;
+    std::optional<SrtKeyIndex> key;
+    bool is_in_doubt = false;  // It was reported as lost, or its acknowledgement is overdue.
+    bool is_repair_queued = false;
+
+    Bytes get_bytes() const { return Bytes(*payload).subspan(offset, size); }
+  };
+  // Valid until the next call of a function that is not const.
+  struct Transmission {
+    const Entry* entry = nullptr;
+    bool is_retransmission = false;
+  };
+  struct Timing {
+    Duration one_way_delay{};
+    Duration round_trip{};
+    Duration round_trip_variation{};
+  };
+
+  static constexpr int64_t kNoIndex = INT64_MIN;
+
+  // `flow_window` is the size of the receiver's buffer, in packets.
+  SrtSendBuffer(size_t max_payload_bytes, uint32_t flow_window)
+      : max_payload_bytes_(max_payload_bytes), flow_window_(flow_window), free_window_(flow_window) {}
+
+  Timing timing;
+
+  // Without an `index`, a packet gets the next one when it is sent, and a payload that is too large is divided. With
+  // one, which must ascend, such a payload is lost.
+  void add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index);
+
+  // The receiver needs nothing before `end_index`, and has room for `free_window` packets from there on.
+  void acknowledge(Instant arrival_time, int64_t end_index, std::optional<uint32_t> free_window);
+  // Queues the retransmissions from `begin_index` up to `end_index`. Returns how many packets it has examined.
+  size_t report_loss(Instant now, Instant arrival_time, int64_t begin_index, int64_t end_index);
+  void note_feedback(Instant arrival_time) { feedback_time_ = arrival_time; }
+
+  // Gives up the packets that cannot be on time, and queues retransmissions of those that lack an acknowledgement.
+  // `is_blocked`: something else than this host's lateness keeps the sender from sending.
+  void expire_packets(Instant now, bool is_blocked);
+  // Appends up to `max_count` packets and their copies, retransmissions first. New ones get `key`.
+  void take_transmissions(Instant now, size_t max_count, std::optional<SrtKeyIndex> key,
+                          std::vector<Transmission>& output);
+  // The interval at which bursts of `burst_size` send the waiting packets in a quarter of their remaining time. Nullopt
+  // if none can be sent now.
+  std::optional<Duration> get_burst_interval(Instant now, size_t burst_size) const;
+  // Counts every packet that is not sent, or whose acknowledgement is overdue, as lost.
+  void abandon_packets(Instant now);
+
+  bool is_empty() const { return waiting_.empty() && sent_.empty(); }
+  int64_t get_next_index() const { return next_index_; }
+  int64_t get_acknowledged_index() const { return acknowledged_index_; }
+  // The receiver has output or dropped all packets before the result.
+  int64_t find_first_pending_index(Instant now) const;
+  std::optional<SrtKeyIndex> get_oldest_key() const { return sent_.empty() ? std::nullopt : sent_.front().key; }
+  const SrtSendCounters& get_counters() const { return counters_; }
+
+ private:
+  bool can_arrive(Instant now, const Entry& entry) const { return now + timing.one_way_delay <= entry.due_time; }
+  bool has_window(Instant now, int64_t index) const;
+  Duration get_acknowledgement_timeout() const;
+  size_t find_position(int64_t index) const;
+  void queue_repair(Entry& entry);
+  void count_loss(const Entry& entry, uint64_t& counter);
+  void count_unwritten(const Entry& entry, int change);
+
+  const size_t max_payload_bytes_;
+  const uint32_t flow_window_;
+  uint32_t free_window_;
+  std::deque<Entry> waiting_;
+  std::deque<Entry> sent_;  // Ascending by index.
+  std::deque<int64_t> repair_queue_;
+  int64_t next_index_ = 0;
+  int64_t acknowledged_index_ = 0;
+  uint32_t payload_count_ = 0;
+  std::optional<uint32_t> last_lost_payload_;
+  int repair_credit_ = 0;
+  Instant first_transmission_time_ = kLongAgo;  // Of the newest packet.
+  Instant feedback_time_ = kLongAgo;
+  Instant timeout_repair_time_ = kLongAgo;
+  bool was_blocked_ = false;
+  SrtSendCounters counters_;
+};
+
+}  // namespace feedrelay
