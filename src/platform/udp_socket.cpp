@@ -237,7 +237,7 @@ Result<std::vector<UdpSocket>> UdpSocket::open_group(const SocketAddress& addres
     if (!member) return tl::unexpected(member.error());
     group.push_back(std::move(*member));
   }
-  if (count > 1 && !attach_steering_program(group[0].get_descriptor(), count)) {
+  if (count > 1 && !options.steers_by_address && !attach_steering_program(group[0].get_descriptor(), count)) {
     return make_error("cannot distribute UDP address {} over {} workers: {}", address.to_string(), count,
                       describe_errno());
   }

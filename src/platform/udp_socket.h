@@ -21,9 +21,10 @@ struct UdpSocketOptions {
   // On a wildcard socket, reports in Route::local the address that each datagram was sent to. If false, Route::local
   // is always the default, so that the host may change its address.
   bool reports_local_address = true;
-  bool reuses_address = false;   // Lets other processes bind the address too, as receivers of a multicast group do.
-  bool is_ipv6_only = false;     // [::] does not receive IPv4.
-  unsigned interface_index = 0;  // If it is not 0, only this interface is used.
+  bool reuses_address = false;     // Lets other processes bind the address too, as receivers of a multicast group do.
+  bool is_ipv6_only = false;       // [::] does not receive IPv4.
+  unsigned interface_index = 0;    // If it is not 0, only this interface is used.
+  bool steers_by_address = false;  // A group distributes datagrams by their source, not by select_worker.
 };
 
 // What UdpSocket::receive learns besides the datagrams. It is current during each callback.

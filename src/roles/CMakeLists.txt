@@ -1,1 +1,1 @@
-add_module_group(roles protocol publisher ingest relay subscriber operator)
+add_module_group(roles protocol publisher ingest relay subscriber srt_server operator)

@@ -7,6 +7,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/selection_options.h"
+#include "app/cli/srt_grant_issuer.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
@@ -28,6 +29,7 @@ struct GrantOptions {
   std::optional<std::string> expiry;
   std::optional<std::string> not_before;
   bool excludes_replay = false;
+  bool is_for_srt = false;
   uint32_t priority = 0;
   uint32_t max_subscriptions = 0;
 };
@@ -91,11 +93,12 @@ Result<Grant> build_grant(const NetworkConfig& config, const GrantOptions& optio
     }
   }
   if (!options.venue) {
-    return Grant{.subscribe_feeds = options.feeds,
-                 .replay_feeds = options.excludes_replay ? std::vector<std::string>{} : options.feeds,
-                 .priority = options.priority,
-                 .max_subscriptions = options.max_subscriptions,
-                 .region = options.region};
+    return Grant{
+        .subscribe_feeds = options.feeds,
+        .replay_feeds = options.excludes_replay || options.is_for_srt ? std::vector<std::string>{} : options.feeds,
+        .priority = options.priority,
+        .max_subscriptions = options.max_subscriptions,
+        .region = options.region};
   }
   Grant grant{.publish_feeds = options.feeds, .venue = *options.venue};
   for (const FeedConfig& feed : config.feeds) {
@@ -146,7 +149,9 @@ ExitStatus run_grant(const GrantOptions& options) {
   const Result<Profile> profile =
       check_profile_path(options.output_path).and_then([&] { return issue_profile(options); });
   if (!profile) return report_failure(ExitStatus::kBadUsage, profile.error());
-  const Identity identity = Credentials::load(profile->credentials).value().get_identity();
+  const Credentials credentials = Credentials::load(profile->credentials).value();
+  if (options.is_for_srt) return issue_srt_grant(options.config_path, credentials, options.output_path);
+  const Identity& identity = credentials.get_identity();
   const Result<> saved = save_recorded_key(options.config_path, identity, options.output_path,
                                            [&] { return save_profile(options.output_path, *profile); });
   if (!saved) return report_failure(ExitStatus::kFailure, saved.error());
@@ -158,7 +163,7 @@ CommandAction define_command(CLI::App& command) {
   auto options = std::make_shared<GrantOptions>();
   command.add_option("--config", options->config_path, "network.toml, with authority.toml beside it")->required();
   command.add_option("--name", options->name, "The client's name in logs and delivery records")->required();
-  command.add_option("--output", options->output_path, "The profile to create")->required();
+  command.add_option("--output", options->output_path, "The profile, or the file of URLs, to create")->required();
   CLI::Option* feeds =
       command.add_option("--feeds", options->feeds, "Comma-separated feed names; * matches any text")->delimiter(',');
   command.add_option("--expires", options->expiry, "Such as 2030-07-20T18:00:00Z (default: in 365 days)");
@@ -173,6 +178,8 @@ CommandAction define_command(CLI::App& command) {
       kind->add_option("--region", options->region, "A rights-holder: subscribes in this region, and replays")
           ->needs(feeds);
   command.add_flag("--no-replay", options->excludes_replay, "Allow live subscriptions only")->needs(region);
+  command.add_flag("--srt", options->is_for_srt, "Write a main and a backup SRT URL in place of a profile; live only")
+      ->needs(region);
   command.add_option("--priority", options->priority, "Higher goes first when capacity is short (default: 0)")
       ->needs(region);
   command

@@ -1,24 +1,19 @@
 // feedrelay revoke, suspend and resume: sign a certificate's new state, append it to network.toml and send it to the
 // nodes.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
 #include "app/cli/command.h"
+#include "app/cli/entry_distribution.h"
 #include "core/security/revocation_list.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/revocation_file.h"
 #include "operations/admin/text_file.h"
-#include "platform/file_descriptor.h"
-#include "platform/host_environment.h"
 #include "platform/host_resolver.h"
-#include "platform/udp_network.h"
-#include "roles/operator/revocation_client.h"
 
 namespace feedrelay {
 namespace {
@@ -107,30 +102,6 @@ Result<Revision> prepare_revision(const RevokeOptions& options) {
   });
 }
 
-// Waits for other revocations, which would otherwise overwrite this one. The lock is on the directory, because the file
-// is replaced. A file system without such locks does not prevent the revocation.
-FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
-  std::error_code error;
-  FileDescriptor directory(open(canonical(config_path, error).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  flock(directory.get(), LOCK_EX);
-  return directory;
-}
-
-Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries) {
-  const FileDescriptor lock = lock_config_directory(config_path);
-  return read_text_file(config_path).and_then([&](const std::string& text) {
-    return replace_text_file(config_path, text + format_signed_revocations(entries));
-  });
-}
-
-std::vector<NodeContact> list_contacts(const NetworkConfig& config) {
-  std::vector<NodeContact> nodes;
-  nodes.reserve(config.nodes.size());
-  for (const NodeConfig& node : config.nodes)
-    nodes.push_back({node.name, node.role == Role::kArchive ? node.bulk_addresses : node.addresses});
-  return nodes;
-}
-
 // The nodes' entries that network.toml lacks, and that may give the target another state than `state`.
 std::vector<Revocation> find_conflicting_entries(const Revision& revision, CertificateState state) {
   if (state == CertificateState::kRevoked) return {};
@@ -185,16 +156,16 @@ ExitStatus run_revoke(const RevokeOptions& options) {
     if (!replaced) return report_failure(ExitStatus::kFailure, replaced.error());
     lock = {};
 
-    const Result<std::unique_ptr<UdpNetwork>> network = UdpNetwork::open_client();
-    if (!network) return report_failure(ExitStatus::kFailure, network.error());
-    EventLoop loop;
-    RevocationClient client(create_host_environment(**network, revision->credentials), list_contacts(revision->config),
-                            revision->subjects);
-    const HostedNode hosted(loop, **network, client);
-    while (!client.is_finished()) loop.run_once();
-
-    const std::vector<Revocation> conflicting_entries = find_conflicting_entries(*revision, options.state);
-    if (conflicting_entries.empty()) return report_outcomes(*revision, options.state, client);
+    std::vector<Revocation> conflicting_entries;
+    ExitStatus status{};
+    const Result<> sent = send_entries(revision->credentials, revision->config.nodes, revision->subjects,
+                                       [&](const RevocationClient& client) {
+                                         conflicting_entries = find_conflicting_entries(*revision, options.state);
+                                         if (conflicting_entries.empty())
+                                           status = report_outcomes(*revision, options.state, client);
+                                       });
+    if (!sent) return report_failure(ExitStatus::kFailure, sent.error());
+    if (conflicting_entries.empty()) return status;
     spdlog::info("the nodes have newer entries of \"{}\", which are added to {}", options.target, options.config_path);
     const Result<> appended = append_entries(options.config_path, conflicting_entries);
     if (!appended) return report_failure(ExitStatus::kFailure, appended.error());

@@ -1,1 +1,1 @@
-add_module(daemon feedrelay_archive_server feedrelay_monitoring)
+add_module(daemon feedrelay_archive_server feedrelay_monitoring feedrelay_roles_srt_server)

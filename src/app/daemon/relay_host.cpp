@@ -17,19 +17,23 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kDrainTimeout = 5s;
+// An SRT caller moves only when it is disconnected. The rest of kDrainTimeout is for its final delivery report.
+constexpr Duration kSrtDrainTimeout = 4s;
 constexpr Duration kDrainCheckInterval = 20ms;
 // A restarted node has to be usable within 2 s.
 constexpr Duration kMaxReservationWait = 700ms;
 // Of an edge's uplink rate. Placement gives each of its feeds several subscribers.
 constexpr double kEdgeFeedShare = 0.25;
 
-std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials) {
+std::vector<Environment> create_environments(WorkerPool& workers, const Credentials& credentials, SrtService* srt) {
   const Environment first = create_host_environment(workers.get_network(0), credentials);
   std::vector<Environment> environments(workers.get_size(), first);
   for (size_t index = 1; index < environments.size(); ++index) {
     environments[index].network = &workers.get_network(index);
     environments[index].seed = Random::draw_system_seed();
   }
+  for (size_t index = 0; srt != nullptr && index < environments.size(); ++index)
+    environments[index].network = &srt->get_worker_network(index);
   return environments;
 }
 
@@ -78,15 +82,19 @@ Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
       node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
   if (!workers) return tl::unexpected(workers.error());
-  return std::unique_ptr<RelayHost>(new RelayHost(std::move(setup), std::move(*workers)));
+  Result<std::unique_ptr<SrtService>> srt = nullptr;
+  if (node.srt_address) srt = SrtService::open(node, setup.config, setup.credentials, **workers);
+  if (!srt) return tl::unexpected(srt.error());
+  return std::unique_ptr<RelayHost>(new RelayHost(std::move(setup), std::move(*workers), std::move(*srt)));
 }
 
-RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers)
+RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::unique_ptr<SrtService> srt)
     : setup_(std::move(setup)),
       is_draining_by_config_(setup_.node.is_draining),
       memory_reserver_(start_reserving_memory(setup_)),
       workers_(std::move(workers)),
-      relay_(create_environments(*workers_, setup_.credentials), setup_.config, workers_.get()),
+      srt_(std::move(srt)),
+      relay_(create_environments(*workers_, setup_.credentials, srt_.get()), setup_.config, workers_.get()),
       telemetry_(setup_.node.name, setup_.config, relay_, *workers_, control_loop_,
                  [this] { return create_summary(); }),
       drain_check_(get_worker_loop(),
@@ -108,7 +116,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   });
   std::vector<Node*> nodes;
   for (size_t index = 0; index < workers_->get_size(); ++index) {
-    nodes.push_back(&relay_.get_worker(index));
+    nodes.push_back(srt_ ? &srt_->attach_worker(index, relay_.get_worker(index)) : &relay_.get_worker(index));
     WorkerTuner& tuner =
         tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
     monitor_.add_worker(
@@ -132,6 +140,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   spdlog::info("{} {} is running on {} with {} worker(s)", get_role_name(setup_.node.role), setup_.node.name,
                setup_.node.get_listen_addresses()[0].to_string(), nodes.size());
   control_loop_.run();
+  if (srt_) srt_->close_sessions();
   workers_->stop();
   spdlog::info("stopped");
   return {};
@@ -159,6 +168,7 @@ void RelayHost::write_status(StatusReport& report) {
   root.add_flag("config_current", "Whether the last reload of the configuration succeeded.", is_config_current_);
   if (is_draining) report.add_problem("the node is draining");
   monitor_.write_status(report);
+  if (srt_) srt_->write_status(report);
   if (setup_.node.role == Role::kGateway)
     monitor_.write_off_air_feeds(*telemetry_.get_config(), root.add_section("network"));
   telemetry_.get_records().write_status(report);
@@ -193,6 +203,7 @@ void RelayHost::reload_config() {
   setup_.config = std::make_shared<const NetworkConfig>(std::move(*loaded));
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
   telemetry_.set_config(setup_.config);
+  if (srt_) srt_->set_config(setup_.config);
   post_delay();
   workers_->post(0, [this, config = setup_.config](Instant now) {
     relay_.set_config(now, config);
@@ -210,6 +221,7 @@ void RelayHost::start_draining(Instant now) {
   spdlog::info("draining; a second signal stops the node at once");
   is_stopping_ = true;
   drain_timeout_.set_deadline(now + kDrainTimeout);
+  if (srt_) srt_drain_timeout_.set_deadline(now + kSrtDrainTimeout);
   workers_->post(0, [this](Instant worker_now) {
     relay_.start_draining(worker_now);
     drain_check_.set_deadline(worker_now + kDrainCheckInterval);

@@ -9,6 +9,7 @@
 #include <string>
 #include <thread>
 
+#include "app/daemon/srt_service.h"
 #include "app/daemon/telemetry_service.h"
 #include "app/daemon/worker_tuner.h"
 #include "operations/monitoring/admin_server.h"
@@ -59,7 +60,7 @@ class RelayHost {
   void stop() { control_loop_.stop(); }
 
  private:
-  RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers);
+  RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::unique_ptr<SrtService> srt);
 
   Result<std::unique_ptr<AdminServer>> start_admin_server();
   void write_status(StatusReport& report);
@@ -77,12 +78,17 @@ class RelayHost {
   EventLoop control_loop_;
   std::jthread memory_reserver_;
   std::unique_ptr<WorkerPool> workers_;
+  std::unique_ptr<SrtService> srt_;  // Null without an srt_address.
   Relay relay_;
   std::deque<WorkerTuner> tuners_;
   NodeMonitor monitor_;
   TelemetryService telemetry_;
   Timer drain_check_;    // On worker 0.
   Timer drain_timeout_;  // On the control loop.
+  Timer srt_drain_timeout_{control_loop_, [this](Instant) {
+                             srt_->close_sessions();
+                             return kNever;
+                           }};
 };
 
 }  // namespace feedrelay

@@ -66,6 +66,20 @@ bool NetworkConfig::is_large_region(std::string_view region) const {
   return std::ranges::count_if(nodes, is_edge) >= kMinEdgeCount;
 }
 
+SocketAddress NodeConfig::get_srt_dial_address() const {
+  const SocketAddress address = srt_address.value();
+  const bool is_wildcard = address.ip == SocketAddress{}.ip || address.ip == SocketAddress::from_ipv4(0, 0).ip;
+  return {is_wildcard ? addresses.at(0).ip : address.ip, address.port};
+}
+
+SocketAddress NodeConfig::get_srt_listen_address() const {
+  const SocketAddress address = srt_address.value();
+  const auto index =
+      static_cast<size_t>(std::ranges::find(addresses, address.ip, &SocketAddress::ip) - addresses.begin());
+  if (index == addresses.size() || listen_addresses.empty()) return address;
+  return {listen_addresses[index % listen_addresses.size()].ip, address.port};
+}
+
 const NodeConfig* NetworkConfig::find_node(std::string_view name) const { return find_by_name(nodes, name); }
 
 const FeedConfig* NetworkConfig::find_feed(std::string_view name) const { return find_by_name(feeds, name); }

@@ -33,9 +33,14 @@ struct NodeConfig {
   DataRate uplink_rate = kUnlimitedRate;
   size_t worker_count = 0;  // 0: chosen from the role and the core count.
   bool is_draining = false;
+  std::optional<SocketAddress> srt_address;  // Edges only.
 
   const std::vector<SocketAddress>& get_listen_addresses() const;
   const std::vector<SocketAddress>& get_bulk_listen_addresses() const;
+  // Both need an srt_address. A wildcard is dialled at the first of `addresses`, and an IP address of `addresses` is
+  // bound at the corresponding listen address.
+  SocketAddress get_srt_dial_address() const;
+  SocketAddress get_srt_listen_address() const;
 };
 
 struct FeedConfig {

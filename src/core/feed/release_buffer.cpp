@@ -8,8 +8,6 @@
 namespace feedrelay {
 namespace {
 
-// The promised 20 ms, less an allowance for the error of the clock offset.
-constexpr Duration kMaxLateness = 18500us;
 // After a long stall, some packet is always close to the limit, and the gap before it is there anyway.
 constexpr Duration kLongStall = 40ms;
 constexpr Duration kMaxLatenessAfterStall = 10ms;
@@ -18,7 +16,7 @@ constexpr Duration kGapMemory = 1s;
 constexpr Duration kCheckpointInterval = 200ms;
 // An epoch whose next packet is due this soon is entered with that packet.
 constexpr Duration kFirstPacketTimeout = 100ms;
-// Well below kMaxLateness, so that a shrinking delay makes no packet late.
+// Well below kMaxReleaseLateness, so that a shrinking delay makes no packet late.
 constexpr Duration kMaxDelayStep = 8ms;
 constexpr size_t kMaxRunPackets = 256;
 
@@ -28,7 +26,7 @@ Instant ReleaseBuffer::poll(Instant now) {
   feed_.slew_delay(now, kMaxDelayStep);
   previous_timely_slot_ = first_timely_slot_;
   first_timely_slot_ =
-      std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxLateness));
+      std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxReleaseLateness));
   Instant deadline = release_stream(now);
   const Epoch* epoch = find_current_epoch();
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
@@ -60,7 +58,7 @@ Instant ReleaseBuffer::find_next_epoch(Instant now, Instant min_last_slot) {
     if ((current_ && epoch->get_id() == current_->epoch) || epoch->get_last_slot() < min_last_slot) continue;
     const Candidate packet = find_first_packet(now, *epoch);
     if (packet.time < first_packet.time) first_packet = packet;
-    const Instant time = std::max(epoch->get_start_slot(), last_slot_ + kMaxLateness);
+    const Instant time = std::max(epoch->get_start_slot(), last_slot_ + kMaxReleaseLateness);
     if (current_ && epoch->get_last_slot() > std::max(time, now) && time < first_heartbeat.time)
       first_heartbeat = {time, epoch.get()};
   }
@@ -209,7 +207,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     }
     current_->next = sequence + run_size;
     last_run_size_ = run_size;
-    listener_.on_release(now, slot + kMaxLateness, {run.data(), run_size}, *key);
+    listener_.on_release(now, slot + kMaxReleaseLateness, {run.data(), run_size}, *key);
     sequence = ring.find_held(current_->next);
   }
   return kNever;
@@ -247,7 +245,7 @@ Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
     const Checkpoint& checkpoint = checkpoints_.front();
     if (checkpoint.end <= current_->next) continue;
     if (epoch.get_ring().find(current_->next) != nullptr) break;
-    if (checkpoint.slot + kMaxLateness > now) return checkpoint.slot + kMaxLateness;
+    if (checkpoint.slot + kMaxReleaseLateness > now) return checkpoint.slot + kMaxReleaseLateness;
     // The clock may have slewed since the checkpoint, so a held packet keeps its own slot.
     const Sequence held = epoch.get_ring().find_held(current_->next);
     report_gap(now, held < epoch.get_ring().get_span().end ? std::min(held, checkpoint.end) : checkpoint.end);

@@ -11,6 +11,9 @@
 
 namespace feedrelay {
 
+// The promised 20 ms, less an allowance for the error of the clock offset.
+inline constexpr Duration kMaxReleaseLateness = 18500us;
+
 // How long before their slots packets are released to a listener that forwards them to a receiver with a buffer.
 struct EarlyRelease {
   Duration lead{};
@@ -21,7 +24,8 @@ class ReleaseListener {
  public:
   virtual ~ReleaseListener() = default;
   // `packets` have consecutive sequence numbers, and their slot is now. Packet::decrypt with `key` gives the payloads.
-  // The first is late after `deadline`. The deadlines of the others follow from their timestamps.
+  // The first is late after `deadline`, kMaxReleaseLateness after its slot. The deadlines of the others follow from
+  // their timestamps.
   virtual void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                           const MediaKey& key) = 0;
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;

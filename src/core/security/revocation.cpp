@@ -11,6 +11,8 @@ std::string format_name_subject(const std::string& name, bool is_node, bool is_r
   return std::string(is_revocation ? "revoked " : "suspended ") + (is_node ? "node " : "client ") + name;
 }
 
+std::string format_srt_prefix(const std::string& holder) { return "srt " + holder + " "; }
+
 }  // namespace
 
 // The label separates these signatures from those of certificates, whose input starts with a DER SEQUENCE tag.
@@ -18,10 +20,12 @@ Buffer Revocation::encode_signed_bytes() const {
   Buffer bytes;
   MessageWriter{bytes}(std::string("feedrelay revocation"), serial, state, concerns_node, version);
   if (!name.empty()) MessageWriter{bytes}(name);
+  if (!srt_grant.empty()) MessageWriter{bytes}(srt_grant);
   return bytes;
 }
 
 std::string Revocation::get_subject() const {
+  if (!srt_grant.empty()) return format_srt_prefix(name) + serial;
   return name.empty() ? serial : format_name_subject(name, concerns_node, state == CertificateState::kRevoked);
 }
 
@@ -51,6 +55,14 @@ void RevocationSet::add_entry(const Revocation& entry) {
 const Revocation* RevocationSet::find_entry(const std::string& subject) const {
   const auto current = entries_.find(subject);
   return current != entries_.end() ? &current->second : nullptr;
+}
+
+std::vector<Revocation> RevocationSet::list_srt_grants(const std::string& holder) const {
+  const std::string prefix = format_srt_prefix(holder);
+  std::vector<Revocation> grants;
+  for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix); ++entry)
+    grants.push_back(entry->second);
+  return grants;
 }
 
 std::optional<CertificateState> RevocationSet::find_state(const Identity& identity) const {

@@ -17,7 +17,7 @@ namespace feedrelay {
 enum class CertificateState : uint8_t { kResumed, kSuspended, kRevoked };
 
 struct Revocation {
-  std::string serial;  // Empty if `name` is not.
+  std::string serial;  // Only an SRT grant has both this and `name`.
   CertificateState state = CertificateState::kRevoked;
   // True unless the certificate is known to be a client's. Clients are sent only these.
   bool concerns_node = false;
@@ -27,6 +27,8 @@ struct Revocation {
   // Selects all certificates of this node or client that were issued up to `version`, whether or not the operator
   // still knows their serials.
   std::string name;
+  // Unless it is empty, the entry changes no state. It hands out the certificate `serial` of `name`: see srt_grant.h.
+  Buffer srt_grant;
 
   Buffer encode_signed_bytes() const;
   // The serial, or a text that is no serial. A name has one subject for its revocations and one for its suspensions,
@@ -38,7 +40,7 @@ struct Revocation {
   bool operator==(const Revocation& other) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, state, concerns_node, version, signature, name);
+    visit(serial, state, concerns_node, version, signature, name, srt_grant);
   }
 };
 
@@ -54,6 +56,7 @@ class RevocationSet {
   // Does nothing unless is_new(entry).
   void add_entry(const Revocation& entry);
   const Revocation* find_entry(const std::string& subject) const;
+  std::vector<Revocation> list_srt_grants(const std::string& holder) const;
   // Nullopt if no entry applies. Otherwise kRevoked if any says so, and else the state with the highest version.
   std::optional<CertificateState> find_state(const Identity& identity) const;
 

@@ -16,8 +16,9 @@ Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
     if (const std::lock_guard lock(mutex_); !current_entries_.is_new(entry)) continue;
     // Outside the lock, which the workers take for each handshake.
     if (!verify_signature(*authority_key_, entry.encode_signed_bytes(), entry.signature)) {
-      result = make_error("the revocation of {} {} is not signed by this network's authority",
-                          entry.name.empty() ? "serial" : "name", quote_text(entry.serial + entry.name));
+      result = make_error("the {} of {} {} is not signed by this network's authority",
+                          entry.srt_grant.empty() ? "revocation" : "SRT grant", entry.name.empty() ? "serial" : "name",
+                          quote_text(entry.name.empty() ? entry.serial : entry.name));
       break;
     }
     const std::lock_guard lock(mutex_);
@@ -68,6 +69,11 @@ std::optional<Revocation> RevocationList::find_entry(const std::string& subject)
   const std::lock_guard lock(mutex_);
   const Revocation* const entry = current_entries_.find_entry(subject);
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
+}
+
+std::vector<Revocation> RevocationList::list_srt_grants(const std::string& holder) const {
+  const std::lock_guard lock(mutex_);
+  return current_entries_.list_srt_grants(holder);
 }
 
 RevocationList::Digest RevocationList::get_digest() const {

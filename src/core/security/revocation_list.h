@@ -45,6 +45,7 @@ class RevocationList {
   // is_denied for the node with `serial`. If its identity is not recorded, the entry of any node's name may cover it.
   bool may_deny_node(const std::string& serial) const;
   std::optional<Revocation> find_entry(const std::string& subject) const;
+  std::vector<Revocation> list_srt_grants(const std::string& holder) const;
   // Takes no lock.
   size_t get_size() const { return size_.load(std::memory_order_acquire); }
   Digest get_digest() const;

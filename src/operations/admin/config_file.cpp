@@ -58,6 +58,9 @@ NodeConfig read_node(const TomlValue& table, const HostResolver& resolver) {
     node.bulk_listen_addresses = read_listen_addresses(value, resolver);
   }
   if (const TomlValue value = table["admin_address"]) node.admin_address = read_listen_address(value, resolver);
+  if (const TomlValue value = table["srt_address"]; value && is_key_of_role(value, node, Role::kEdge)) {
+    node.srt_address = read_listen_address(value, resolver);
+  }
   if (const TomlValue value = table["uplink_mbps"]) node.uplink_rate = read_capacity(value);
   if (const TomlValue value = table["workers"]) node.worker_count = value.get_integer(0, kMaxWorkerCount);
   if (const TomlValue value = table["draining"]) node.is_draining = value.get_bool();
@@ -75,6 +78,7 @@ class NetworkReader {
     for (const TomlValue& table : root["feeds"].get_elements()) read_feed(table);
     for (const TomlValue& table : root["route_overrides"].get_elements()) read_route_override(table);
     for (const TomlValue& table : root["revocations"].get_elements()) read_revocation(table);
+    read_srt_grants(root["srt_grants"], config_.revocations);
     return std::move(config_);
   }
 
@@ -98,6 +102,8 @@ class NetworkReader {
       if (!node_names_.insert(node.name).second) table["name"].reject(fmt::format("duplicate name \"{}\"", node.name));
       claim_addresses(table["addresses"], node.addresses, node.name);
       claim_addresses(table["bulk_addresses"], node.bulk_addresses, node.name);
+      if (node.srt_address && !node.addresses.empty())
+        claim_addresses(table["srt_address"], {node.get_srt_dial_address()}, node.name);
       if (node.role == Role::kGateway) gateway_regions.insert(node.region);
       if (node.role == Role::kIngest) venues_.insert(node.venue);
     }
@@ -182,6 +188,7 @@ std::string format_node(const NodeConfig& node) {
   text += format_addresses("bulk_addresses", node.bulk_addresses);
   text += format_addresses("bulk_listen_addresses", node.bulk_listen_addresses);
   if (node.admin_address) text += fmt::format("admin_address = \"{}\"\n", node.admin_address->to_string());
+  if (node.srt_address) text += fmt::format("srt_address = \"{}\"\n", node.srt_address->to_string());
   if (node.uplink_rate < kUnlimitedRate) text += fmt::format("uplink_mbps = {}\n", format_rate(node.uplink_rate));
   if (node.worker_count != 0) text += fmt::format("workers = {}\n", node.worker_count);
   if (node.is_draining) text += "draining = true\n";
@@ -251,6 +258,7 @@ Result<> validate_reload(const NetworkConfig& running, const NetworkConfig& relo
       {"addresses", old_node->get_listen_addresses() == new_node->get_listen_addresses()},
       {"bulk_addresses", old_node->get_bulk_listen_addresses() == new_node->get_bulk_listen_addresses()},
       {"admin_address", old_node->admin_address == new_node->admin_address},
+      {"srt_address", old_node->srt_address == new_node->srt_address},
       {"workers", old_node->worker_count == new_node->worker_count},
   };
   for (const auto& [key, is_unchanged] : comparisons) {

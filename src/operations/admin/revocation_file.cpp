@@ -15,6 +15,7 @@
 
 #include "archive/storage/disk_thread.h"
 #include "core/security/revocation_list.h"
+#include "operations/admin/config_values.h"
 #include "operations/admin/text_file.h"
 
 namespace feedrelay {
@@ -29,22 +30,29 @@ Result<Signature> parse_signature(const std::string& text) {
   Signature signature{};
   std::string bytes;
   if (!absl::Base64Unescape(text, &bytes) || bytes.size() != signature.size())
-    return make_error("expected the {} bytes in base64 that `feedrelay revoke` wrote", signature.size());
+    return make_error("expected the {} bytes in base64 that `feedrelay revoke` or `grant` wrote", signature.size());
   std::ranges::copy(bytes, signature.begin());
   return signature;
 }
 
+std::string encode_base64(Bytes bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
+
 std::string format_signed_revocation(const Revocation& revocation) {
+  if (!revocation.srt_grant.empty()) {
+    return fmt::format("\n[[srt_grants]]\nname = {}\nserial = {}\ngrant = \"{}\"\nsignature = \"{}\"\n",
+                       quote_toml_string(revocation.name), quote_toml_string(revocation.serial),
+                       encode_base64(revocation.srt_grant), encode_base64(revocation.signature));
+  }
   return fmt::format("\n[[revocations]]\n{} = {}\nstate = \"{}\"\nnode = {}\nversion = {}\nsignature = \"{}\"\n",
                      revocation.name.empty() ? "serial" : "name",
                      quote_toml_string(revocation.serial + revocation.name), get_state_name(revocation.state),
-                     revocation.concerns_node, revocation.version,
-                     absl::Base64Escape(std::string(revocation.signature.begin(), revocation.signature.end())));
+                     revocation.concerns_node, revocation.version, encode_base64(revocation.signature));
 }
 
 Result<std::vector<Revocation>> read_cache(const std::filesystem::path& path) {
   return TomlDocument::load(path).and_then([&](const TomlDocument& document) {
     std::vector<Revocation> entries = read_signed_revocations(document.get_root()["revocations"]);
+    read_srt_grants(document.get_root()["srt_grants"], entries);
     return document.finish().map([&] { return std::move(entries); });
   });
 }
@@ -141,6 +149,19 @@ std::vector<Revocation> read_signed_revocations(const TomlValue& array) {
   std::vector<Revocation> revocations;
   for (const TomlValue& table : array.get_elements()) revocations.push_back(read_signed_revocation(table));
   return revocations;
+}
+
+void read_srt_grants(const TomlValue& array, std::vector<Revocation>& entries) {
+  for (const TomlValue& table : array.get_elements()) {
+    std::string grant;
+    if (!absl::Base64Unescape(table["grant"].get_string(), &grant) || grant.empty())
+      table["grant"].reject("expected the base64 text that `feedrelay grant --srt` wrote");
+    entries.push_back({.serial = table["serial"].check(parse_serial(table["serial"].get_string())),
+                       .state = CertificateState::kResumed,
+                       .signature = table["signature"].check(parse_signature(table["signature"].get_string())),
+                       .name = read_name(table["name"]),
+                       .srt_grant = {grant.begin(), grant.end()}});
+  }
 }
 
 std::string format_signed_revocations(std::span<const Revocation> revocations) {

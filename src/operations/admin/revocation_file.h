@@ -1,4 +1,5 @@
-// The [[revocations]] tables of network.toml, and the file in which a process keeps those that its peers have sent.
+// The [[revocations]] and [[srt_grants]] tables of network.toml, and the file in which a process keeps those that its
+// peers have sent.
 #pragma once
 
 #include <filesystem>
@@ -21,6 +22,8 @@ std::string_view get_state_name(CertificateState state);
 // These do not verify the signatures.
 Revocation read_signed_revocation(const TomlValue& table);
 std::vector<Revocation> read_signed_revocations(const TomlValue& array);
+// Appends those of `array` to `entries`.
+void read_srt_grants(const TomlValue& array, std::vector<Revocation>& entries);
 std::string format_signed_revocations(std::span<const Revocation> revocations);
 
 // The name of `key_path` plus `suffix`, in $STATE_DIRECTORY if that is set and otherwise beside `key_path`.

@@ -20,7 +20,8 @@ void write_revocation_status(const RevocationList& list, WallTime now, StatusRep
   const StatusSection section = report.get_root().add_section("revocations");
   section.add_gauge("sources", "Nodes that have sent their whole list. A revoked node does not list itself.",
                     static_cast<double>(list.count_sources()));
-  const std::vector<Revocation> entries = list.get_snapshot().entries;
+  std::vector<Revocation> entries = list.get_snapshot().entries;
+  std::erase_if(entries, [](const Revocation& entry) { return !entry.srt_grant.empty(); });
   if (entries.empty()) return;
   const uint64_t version = std::ranges::max(entries, {}, &Revocation::version).version;
   section.add_gauge("age_seconds", "Time since the newest entry was signed.",

@@ -1,0 +1,101 @@
+#include "app/cli/srt_grant_issuer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "app/cli/entry_distribution.h"
+#include "core/base/random.h"
+#include "core/security/revocation_list.h"
+#include "core/security/srt_grant.h"
+#include "operations/admin/certificate_states.h"
+#include "operations/admin/config_file.h"
+#include "operations/admin/credential_files.h"
+#include "operations/admin/text_file.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kEdgeCount = 2;
+
+struct PreparedGrant {
+  std::vector<NodeConfig> nodes;  // Its edges, followed by their gateways, which tell an edge that is down now.
+  std::string urls;
+  Revocation entry;
+  Credentials operator_credentials;
+};
+
+// By rendezvous hashing of the holder's name, so that a renewal keeps its addresses.
+Result<PreparedGrant> prepare_grant(const std::string& config_path, const Credentials& holder) {
+  const Result<NetworkConfig> config = load_network_config(config_path);
+  if (!config) return tl::unexpected(config.error());
+  const Result<Authority> authority = load_authority(config_path);
+  if (!authority) return tl::unexpected(authority.error());
+  const Identity& identity = holder.get_identity();
+  PreparedGrant grant;
+  std::ranges::copy_if(config->nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
+    return node.srt_address && node.region == identity.grant.region && !node.is_draining;
+  });
+  if (grant.nodes.empty())
+    return make_error("--srt needs an edge in region \"{}\" that has an srt_address and is not draining",
+                      identity.grant.region);
+  std::ranges::sort(grant.nodes, {},
+                    [&](const NodeConfig& node) { return hash_text(node.name, hash_text(identity.name)); });
+  grant.nodes.resize(std::min(grant.nodes.size(), kEdgeCount));
+
+  std::vector<Credentials> edge_keys;
+  for (const NodeConfig& edge : grant.nodes) {
+    const Result<Credentials> key = load_node_credentials(config_path, edge.name);
+    if (!key)
+      return tl::unexpected(key.error().add_context(fmt::format("--srt needs the key of edge \"{}\"", edge.name)));
+    edge_keys.push_back(*key);
+    grant.urls += fmt::format("srt://{}?passphrase={}&streamid=#!::u={},r=FEED\n",
+                              edge.get_srt_dial_address().to_string(), derive_srt_passphrase(holder), identity.name);
+  }
+  if (edge_keys.size() < kEdgeCount)
+    spdlog::warn("there is no backup URL, because only one edge in region \"{}\" serves SRT", identity.grant.region);
+  std::ranges::copy_if(config->nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
+    return node.role == Role::kGateway && node.region == identity.grant.region;
+  });
+  grant.operator_credentials = issue_operator_credentials(*authority, std::chrono::system_clock::now());
+  return add_configured_revocations(grant.operator_credentials, *config, config_path)
+      .and_then([&] { return seal_srt_grant(*authority, holder, edge_keys); })
+      .map([&](const Revocation& entry) {
+        grant.entry = entry;
+        FEEDRELAY_CHECK(grant.operator_credentials.get_revocations().add_entries({&entry, 1}));
+        return grant;
+      });
+}
+
+void report_outcomes(const PreparedGrant& grant, const RevocationClient& client) {
+  const std::vector<std::string> confirmed_names = client.list_nodes(RevocationClient::Outcome::kConfirmed);
+  if (confirmed_names.empty()) {
+    return spdlog::warn(
+        "no node has confirmed, so only network.toml has the SRT grant; it works once a node starts or reloads with "
+        "this file");
+  }
+  for (const NodeConfig& node : grant.nodes) {
+    if (node.role == Role::kEdge && std::ranges::count(confirmed_names, node.name) == 0)
+      spdlog::warn("not confirmed by {}; it is told when it reaches a gateway", node.name);
+  }
+}
+
+}  // namespace
+
+ExitStatus issue_srt_grant(const std::string& config_path, const Credentials& holder, const std::string& output_path) {
+  const Result<PreparedGrant> grant = prepare_grant(config_path, holder);
+  if (!grant) return report_failure(ExitStatus::kBadUsage, grant.error());
+  // No URL exists that network.toml lacks.
+  const auto save_grant = [&] {
+    return append_entries(config_path, {&grant->entry, 1}).and_then([&] {
+      return create_text_file(output_path, grant->urls, kPrivateFileMode);
+    });
+  };
+  const Result<> issued = save_recorded_key(config_path, holder.get_identity(), output_path, save_grant).and_then([&] {
+    return send_entries(grant->operator_credentials, grant->nodes, {grant->entry.get_subject()},
+                        std::bind_front(report_outcomes, *grant));
+  });
+  if (!issued) return report_failure(ExitStatus::kFailure, issued.error());
+  fmt::print("{}", describe_identity(holder.get_identity()));
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,92 @@
+#include "app/daemon/srt_service.h"
+
+#include <pthread.h>
+
+#include "platform/host_environment.h"
+
+namespace feedrelay {
+namespace {
+
+std::vector<UdpSocket> to_vector(UdpSocket socket) {
+  std::vector<UdpSocket> sockets;
+  sockets.push_back(std::move(socket));
+  return sockets;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SrtService>> SrtService::open(const NodeConfig& node,
+                                                     const std::shared_ptr<const NetworkConfig>& config,
+                                                     const Credentials& credentials, WorkerPool& workers) {
+  Result<std::vector<UdpSocket>> sockets =
+      UdpSocket::open_group(node.get_srt_listen_address(), workers.get_size(), {.steers_by_address = true});
+  if (!sockets) return tl::unexpected(sockets.error().add_context("srt_address"));
+  std::unique_ptr<SrtService> service(new SrtService(credentials, workers));
+  for (UdpSocket& socket : *sockets)
+    service->shards_.push_back(
+        std::make_unique<Shard>(*service, service->shards_.size(), std::move(socket), config, credentials));
+  return service;
+}
+
+SrtService::SrtService(const Credentials& credentials, WorkerPool& workers)
+    : workers_(workers), authenticator_(credentials), login_thread_([this] {
+        pthread_setname_np(pthread_self(), "srt-login");
+        login_loop_.run();
+      }) {}
+
+SrtService::~SrtService() {
+  login_loop_.stop();
+  login_thread_.join();
+}
+
+SrtService::Shard::Shard(SrtService& service, size_t worker_index, UdpSocket socket,
+                         const std::shared_ptr<const NetworkConfig>& config, const Credentials& credentials)
+    : network(to_vector(std::move(socket))),
+      server(create_host_environment(service.workers_.get_network(worker_index), credentials), network, config,
+             std::bind_front(&SrtService::start_login, &service, worker_index)),
+      hosted(service.workers_.get_loop(worker_index), network, *this),
+      sampler(service.workers_.get_loop(worker_index), [this](Instant) { return server.get_status(); }) {}
+
+Node& SrtService::attach_worker(size_t worker_index, Node& worker) {
+  SrtServer& server = shards_.at(worker_index)->server;
+  server.set_worker(worker);
+  return server;
+}
+
+void SrtService::set_config(const std::shared_ptr<const NetworkConfig>& config) {
+  for (size_t index = 0; index < shards_.size(); ++index)
+    workers_.post(index, [this, index, config](Instant) { shards_[index]->server.set_config(config); });
+}
+
+void SrtService::close_sessions() {
+  for (size_t index = 0; index < shards_.size(); ++index)
+    workers_.post(index, [this, index](Instant now) { shards_[index]->server.close_sessions(now); });
+}
+
+void SrtService::write_status(StatusReport& report) const {
+  SrtServerStatus status;
+  for (const auto& shard : shards_) status.merge_status(*shard->sampler.get_latest());
+  const StatusSection section = report.get_root().add_section("srt");
+  section.add_gauge("callers", "Connected SRT callers.", static_cast<double>(status.caller_count));
+  section.add_counter("accepted_calls", "SRT calls that were accepted.", status.accepted_calls);
+  section.add_counter("ignored_datagrams", "Malformed, of no connection, or over the limit of logins.",
+                      status.ignored_datagrams);
+  section.add_counter("sent_packets", "Data packets, without retransmissions.", status.sent.sent_packets);
+  section.add_counter("retransmitted_packets", "Retransmissions of data packets.", status.sent.retransmitted_packets);
+  section.add_counter("late_packets", "Packets not sent because this edge was late.", status.sent.late_payloads);
+  section.add_counter("blocked_packets", "Packets not sent because a caller took no more.",
+                      status.sent.blocked_payloads);
+  section.add_counter("unconfirmed_packets", "Packets that a caller did not acknowledge in time.",
+                      status.sent.unconfirmed_payloads);
+  for (const auto& [reason, count] : status.refusals)
+    section.add_item("refusal", reason).add_counter("calls", "SRT calls that were refused for this reason.", count);
+}
+
+void SrtService::start_login(size_t worker_index, SrtLogin login, SrtServer::LoginCallback callback) {
+  login_loop_.post([this, worker_index, login = std::move(login), callback = std::move(callback)](Instant) {
+    workers_.post(worker_index, [callback, result = authenticator_.authenticate(read_wall_clock(), login)](
+                                    Instant now) { callback(now, result); });
+  });
+}
+
+}  // namespace feedrelay

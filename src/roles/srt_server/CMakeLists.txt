@@ -1,0 +1,1 @@
+add_module(roles_srt_server feedrelay_roles_subscriber feedrelay_srt_protocol)

@@ -1,0 +1,206 @@
+#include "roles/srt_server/srt_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/wire/block_cipher.h"
+#include "transport/srt/srt_stream_id.h"
+
+namespace feedrelay {
+namespace {
+
+// Further requests are ignored, and their callers repeat them every 250 ms.
+constexpr size_t kMaxLoginCount = 256;
+constexpr size_t kMaxLoginsPerAddress = 64;
+constexpr Duration kRefusalLogInterval = 1s;
+
+// An IPv6 host has a whole /64.
+std::array<uint8_t, 16> get_host_prefix(SocketAddress address) {
+  if (!address.is_ipv4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
+  return address.ip;
+}
+
+tl::expected<SrtLogin, SrtRefusal> parse_login(const SrtHandshake& handshake) {
+  SrtStreamIdFields fields = parse_stream_id(handshake.stream_id).value_or(SrtStreamIdFields{});
+  fields.insert({{"m", "request"}, {"t", "stream"}});
+  if (!validate_name(fields["u"]) || !validate_name(fields["r"]))
+    return tl::unexpected(SrtRefusal{SrtRejection::kBadRequest, "invalid_stream_id"});
+  if (fields["m"] != "request" || fields["t"] != "stream")
+    return tl::unexpected(SrtRefusal{SrtRejection::kBadMode, "unsupported_mode"});
+  if (handshake.key_material.empty())
+    return tl::unexpected(SrtRefusal{SrtRejection::kEncryptionMismatch, "no_passphrase"});
+  if (handshake.group) return tl::unexpected(SrtRefusal{SrtRejection::kGroup, "unsupported_group"});
+  return SrtLogin{fields["u"], fields["r"], handshake.key_material};
+}
+
+}  // namespace
+
+void SrtServerStatus::add_counters(const SrtSendCounters& counters) {
+  for (const auto member :
+       {&SrtSendCounters::sent_packets, &SrtSendCounters::retransmitted_packets, &SrtSendCounters::late_payloads,
+        &SrtSendCounters::blocked_payloads, &SrtSendCounters::unconfirmed_payloads})
+    sent.*member += counters.*member;
+}
+
+void SrtServerStatus::merge_status(const SrtServerStatus& other) {
+  caller_count += other.caller_count;
+  accepted_calls += other.accepted_calls;
+  ignored_datagrams += other.ignored_datagrams;
+  for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
+  add_counters(other.sent);
+}
+
+SrtServer::SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
+                     LoginService login_service)
+    : environment_(std::move(environment)),
+      caller_network_(caller_network),
+      config_(std::move(config)),
+      login_service_(std::move(login_service)),
+      worker_network_(*environment_.network, subscriber_queue_),
+      listener_(caller_network) {}
+
+void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    const std::optional<SrtPacket> packet = SrtPacket::parse(datagram);
+    if (packet && packet->destination_id == 0 && packet->has_type(SrtControl::kHandshake)) {
+      if (std::optional<SrtRequest> request = listener_.receive(now, route, *packet))
+        handle_request(now, std::move(*request));
+    } else if (SrtSession* session = packet ? find_session(packet->destination_id) : nullptr;
+               session != nullptr && session->get_request().route.remote == route.remote) {
+      session->receive_from_caller(now, caller_network_.get_receive_wait(), *packet);
+    } else {
+      ++status_.ignored_datagrams;
+    }
+  }
+}
+
+// The second round lets each side answer the other without waiting for the next wake-up.
+Instant SrtServer::poll(Instant now) {
+  Instant deadline = kNever;
+  for (int round = 0; round < 2 && (round == 0 || !worker_queue_.is_empty()); ++round) {
+    worker_queue_.deliver_datagrams([&](uint32_t id, std::span<const Datagram> datagrams) {
+      worker_->receive(now, {.remote = make_local_address(id)}, datagrams);
+    });
+    deadline = worker_->poll(now);
+    subscriber_queue_.deliver_datagrams([&](uint32_t id, std::span<const Datagram> datagrams) {
+      if (SrtSession* session = find_session(id)) session->receive_from_edge(now, datagrams);
+    });
+    deadline = std::min(deadline, poll_sessions(now));
+  }
+  return worker_queue_.is_empty() ? deadline : now;
+}
+
+void SrtServer::close_sessions(Instant now) {
+  for (const auto& session : sessions_) session->close(now, "edge_draining");
+}
+
+SrtServerStatus SrtServer::get_status() const {
+  SrtServerStatus status = status_;
+  for (const auto& session : sessions_) {
+    if (session->get_sender() == nullptr) continue;
+    ++status.caller_count;
+    ++status.accepted_calls;
+    status.add_counters(session->get_sender()->get_counters());
+  }
+  return status;
+}
+
+void SrtServer::handle_request(Instant now, SrtRequest request) {
+  const CallerKey key{request.route.remote, request.handshake.socket_id};
+  if (const auto known = socket_ids_.find(key); known != socket_ids_.end()) {
+    if (SrtSession* session = find_session(known->second)) session->repeat_acceptance(now);
+    return;
+  }
+  const tl::expected<SrtLogin, SrtRefusal> login = parse_login(request.handshake);
+  if (!login) return refuse_request(now, request, login.error());
+  if (login_count_ >= kMaxLoginCount || login_counts_[get_host_prefix(key.first)] >= kMaxLoginsPerAddress) {
+    ++status_.ignored_datagrams;
+    return;
+  }
+  ++login_count_;
+  ++login_counts_[get_host_prefix(key.first)];
+  socket_ids_[key] = 0;
+  login_service_(*login, [this, request = std::move(request), login = *login](Instant later, SrtLoginResult result) {
+    finish_login(later, request, login, std::move(result));
+  });
+}
+
+void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result) {
+  const CallerKey key{request.route.remote, request.handshake.socket_id};
+  socket_ids_.erase(key);
+  --login_count_;
+  if (--login_counts_[get_host_prefix(key.first)] == 0) login_counts_.erase(get_host_prefix(key.first));
+  if (!result) return refuse_request(now, request, result.error());
+  if (request.get_latency() >= config_->delay) {
+    spdlog::warn("refused SRT caller {} of {}: its latency of {} ms is not below the network's delay of {} ms",
+                 key.first.to_string(), login.holder, request.get_latency() / 1ms, config_->delay / 1ms);
+    ++status_.refusals["latency_too_high"];
+    return request.send_rejection(caller_network_, SrtRejection::kUnacceptable);
+  }
+
+  SrtSessionOptions options{.request = request,
+                            .feed = login.feed,
+                            .authentication = std::move(*result),
+                            .latency = request.get_latency(),
+                            .delay = config_->delay};
+  // The ID is all that authenticates the caller's control packets, so it must not be predictable.
+  while (options.socket_id == 0 || find_session(options.socket_id) != nullptr)
+    options.socket_id = load_big_endian(generate_secret_block().data()) % SrtGroup::kIdFlag;
+  if (const FeedConfig* feed = config_->find_feed(login.feed)) {
+    options.latency =
+        std::max(options.latency, choose_min_srt_latency(config_->delay, feed->bitrate, request.handshake.flow_window));
+    options.plaintexts = plaintexts_[login.feed].lock();
+    if (!options.plaintexts) plaintexts_[login.feed] = options.plaintexts = std::make_shared<PlaintextCache>();
+  } else {
+    options.plaintexts = std::make_shared<PlaintextCache>();  // A reload may add the feed before admission decides.
+  }
+  const uint32_t socket_id = socket_ids_[key] = options.socket_id;
+  auto session = std::make_unique<SrtSession>(now, std::move(options), environment_, worker_queue_, caller_network_);
+  sessions_by_id_[socket_id] = session.get();
+  const auto position = std::ranges::upper_bound(
+      sessions_, login.feed, {}, [](const auto& other) -> const std::string& { return other->get_feed(); });
+  sessions_.insert(position, std::move(session));
+}
+
+void SrtServer::refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal) {
+  ++status_.refusals[refusal.reason];
+  request.send_rejection(caller_network_, refusal.code);
+  const bool is_logged = now >= next_log_time_;
+  if (is_logged) next_log_time_ = now + kRefusalLogInterval;
+  spdlog::log(is_logged ? spdlog::level::info : spdlog::level::debug, "refused SRT caller {} with stream ID {}: {}",
+              request.route.remote.to_string(), quote_text(request.handshake.stream_id), refusal.reason);
+}
+
+SrtSession* SrtServer::find_session(uint32_t socket_id) const {
+  const auto entry = sessions_by_id_.find(socket_id);
+  return entry != sessions_by_id_.end() ? entry->second : nullptr;
+}
+
+Instant SrtServer::poll_sessions(Instant now) {
+  Instant deadline = kNever;
+  std::erase_if(sessions_, [&](const std::unique_ptr<SrtSession>& session) {
+    if (now >= session->get_deadline() && !session->is_closed()) session->poll(now);
+    if (session->is_closed()) {
+      record_end(*session);
+    } else {
+      deadline = std::min(deadline, session->get_deadline());
+    }
+    return session->is_closed();
+  });
+  return deadline;
+}
+
+void SrtServer::record_end(const SrtSession& session) {
+  const SrtRequest& request = session.get_request();
+  sessions_by_id_.erase(socket_ids_.extract({request.route.remote, request.handshake.socket_id}).mapped());
+  const SrtSender* sender = session.get_sender();
+  if (sender != nullptr) {
+    ++status_.accepted_calls;
+    status_.add_counters(sender->get_counters());
+  } else {
+    ++status_.refusals[session.get_close_reason()];
+  }
+  spdlog::info("{} SRT caller {} of {} for feed {}: {}", sender != nullptr ? "disconnected" : "refused",
+               request.route.remote.to_string(), session.get_holder(), session.get_feed(), session.get_close_reason());
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,144 @@
+#include "roles/srt_server/srt_session.h"
+
+#include "control/admission/protocol/admission_policy.h"
+#include "core/base/random.h"
+
+namespace feedrelay {
+namespace {
+
+// A caller gives up after 3 s by default.
+constexpr Duration kVerdictTimeout = 2500ms;
+// The subscriber is created before the round trip is known. The sender holds what is released too early.
+constexpr Duration kOneWayDelayAllowance = 150ms;
+constexpr double kTypicalPayloadBytes = 1316;
+
+const Route kEdgeRoute{.remote = make_local_address(0)};
+
+SrtRejection to_rejection(std::string_view reason) {
+  const auto is_any_of = [&](std::initializer_list<Denial> denials) {
+    return std::ranges::any_of(denials, [&](Denial denial) { return get_reason_name(denial) == reason; });
+  };
+  if (is_any_of({Denial::kUnknownFeed})) return SrtRejection::kNotFound;
+  if (is_any_of({Denial::kForbidden, Denial::kWrongRegion, Denial::kGrantNotStarted}) ||
+      reason.starts_with("certificate_"))
+    return SrtRejection::kForbidden;
+  if (is_any_of({Denial::kEdgeDraining, Denial::kEdgeIsolated}) || reason == "edge_unreachable")
+    return SrtRejection::kDown;
+  return SrtRejection::kOverload;
+}
+
+Environment create_subscriber_environment(Instant now, const Environment& edge, Network& network,
+                                          const SrtSessionOptions& options) {
+  return {.network = &network,
+          .credentials = options.authentication.grant->credentials,
+          .seed = mix_bits(edge.seed + options.socket_id),
+          .start_time = now,
+          .start_wall_time = edge.get_wall_time(now),
+          .read_host_clock = edge.read_host_clock};
+}
+
+// The network keeps at least half of the delay for its own repairs.
+SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
+  const Duration lead = std::min(options.latency + kOneWayDelayAllowance, options.delay / 2);
+  return {.feed = options.feed,
+          .release_granularity = get_srt_send_interval(options.latency),
+          .pinned_edge = NodeContact{edge.credentials.get_identity().name, {kEdgeRoute.remote}},
+          .early_release = EarlyRelease{lead, lead / 3}};
+}
+
+}  // namespace
+
+Duration choose_min_srt_latency(Duration delay, DataRate bitrate, uint32_t flow_window) {
+  return std::min(delay * 3 / 10, bitrate.get_duration(kTypicalPayloadBytes * flow_window / 2));
+}
+
+SrtSession::SrtSession(Instant now, SrtSessionOptions options, const Environment& edge, LocalQueue& edge_queue,
+                       Network& network)
+    : options_(std::move(options)),
+      network_(network),
+      local_network_(options_.socket_id, edge_queue),
+      subscriber_(create_subscriber_environment(now, edge, local_network_, options_),
+                  create_subscriber_options(edge, options_), *this),
+      verdict_deadline_(now + kVerdictTimeout) {}
+
+void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket& packet) {
+  if (!sender_) return;
+  sender_->receive(now, wait, packet);
+  update_deadline();
+}
+
+void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagrams) {
+  subscriber_.receive(now, kEdgeRoute, datagrams);
+  deadline_ = subscriber_deadline_ = now;
+}
+
+void SrtSession::repeat_acceptance(Instant now) {
+  if (sender_) options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id);
+}
+
+void SrtSession::poll(Instant now) {
+  if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_.poll(now);
+  if (!close_reason_.empty()) return close(now, close_reason_);
+  if (!sender_ && now >= verdict_deadline_)
+    return close(now, std::string(get_reason_name(Denial::kCapacityUnconfirmed)));
+  if (sender_) {
+    sender_->poll(now);
+    if (const std::optional<SrtCloseReason> reason = sender_->get_close_reason())
+      return close(now, std::string(describe_close_reason(*reason)));
+  }
+  update_deadline();
+}
+
+void SrtSession::close(Instant now, const std::string& reason) {
+  if (std::exchange(is_closed_, true)) return;
+  close_reason_ = reason;
+  if (sender_) {
+    sender_->close(now);
+  } else {
+    options_.request.send_rejection(network_, to_rejection(reason));
+  }
+  subscriber_.close();
+  subscriber_.poll(now);
+}
+
+void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
+  if (verdict.decision != Decision::kAccepted) {
+    close_reason_ = verdict.reason;
+    deadline_ = now;
+    return;
+  }
+  sender_.emplace(now,
+                  options_.request.create_terms(options_.latency, choose_srt_time_origin(now, options_.latency),
+                                                options_.authentication.keys),
+                  network_);
+  repeat_acceptance(now);
+}
+
+void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
+                            const MediaKey& key) {
+  FEEDRELAY_CHECK(sender_.has_value());
+  const Instant first_slot = deadline - kMaxReleaseLateness;
+  const WallTime first_timestamp = packets.front()->get_header().timestamp;
+  for (const Packet* packet : packets)
+    sender_->add_payload(now, first_slot + (packet->get_header().timestamp - first_timestamp),
+                         options_.plaintexts->get_payload(*packet, key));
+}
+
+OutputLosses SrtSession::get_output_losses() const {
+  if (!sender_) return {};
+  const SrtSendCounters& counters = sender_->get_counters();
+  return {.blocked_packets = counters.blocked_payloads + counters.unconfirmed_payloads,
+          .late_packets = counters.late_payloads + late_count_,
+          .unwritten_packets = counters.unwritten_payloads,
+          .unwritten_bytes = counters.unwritten_bytes};
+}
+
+void SrtSession::update_deadline() {
+  if (!close_reason_.empty() || (sender_ && sender_->get_close_reason())) {
+    deadline_ = kLongAgo;
+  } else {
+    deadline_ = std::min(subscriber_deadline_, sender_ ? sender_->get_deadline() : verdict_deadline_);
+  }
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,72 @@
+// One authenticated SRT caller: a subscriber with its credentials, whose releases go to an SRT sender.
+#pragma once
+
+#include "roles/srt_server/local_network.h"
+#include "roles/srt_server/plaintext_cache.h"
+#include "roles/srt_server/srt_authenticator.h"
+#include "roles/subscriber/subscriber.h"
+#include "transport/srt/srt_handshake.h"
+
+namespace feedrelay {
+
+// The latency of a caller that asks for less. The output is due at the slot in any case, so more latency costs only
+// the decoder's buffer, of which it may fill half.
+Duration choose_min_srt_latency(Duration delay, DataRate bitrate, uint32_t flow_window);
+
+struct SrtSessionOptions {
+  uint32_t socket_id = 0;  // Also the ID of its local address.
+  SrtRequest request;
+  std::string feed;
+  SrtAuthentication authentication;
+  Duration latency{};
+  Duration delay{};
+  std::shared_ptr<PlaintextCache> plaintexts;
+};
+
+class SrtSession final : private SubscriberListener {
+ public:
+  // `edge` is the environment of the worker, which gets the contents of `edge_queue`. `network` reaches the caller.
+  SrtSession(Instant now, SrtSessionOptions options, const Environment& edge, LocalQueue& edge_queue, Network& network);
+
+  void receive_from_caller(Instant now, Duration wait, const SrtPacket& packet);
+  void receive_from_edge(Instant now, std::span<const Datagram> datagrams);
+  // The caller has repeated its request.
+  void repeat_acceptance(Instant now);
+  void poll(Instant now);
+  // Disconnects or rejects the caller, and ends the subscription.
+  void close(Instant now, const std::string& reason);
+
+  Instant get_deadline() const { return deadline_; }
+  bool is_closed() const { return is_closed_; }
+  const SrtRequest& get_request() const { return options_.request; }
+  const std::string& get_holder() const { return options_.authentication.grant->credentials.get_identity().name; }
+  const std::string& get_feed() const { return options_.feed; }
+  // Null unless the caller has been accepted.
+  const SrtSender* get_sender() const { return sender_ ? &*sender_ : nullptr; }
+  // Why it has ended or is ending.
+  const std::string& get_close_reason() const { return close_reason_; }
+
+ private:
+  void on_verdict(Instant now, const Verdict& verdict) override;
+  void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
+  void on_gap(Instant /*now*/, EpochId /*epoch*/, SequenceRange /*range*/) override {}
+  void on_late_packet(Duration /*lateness*/) override { ++late_count_; }
+  void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
+  void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
+  OutputLosses get_output_losses() const override;
+  void update_deadline();
+
+  SrtSessionOptions options_;
+  Network& network_;
+  LocalNetwork local_network_;
+  std::optional<SrtSender> sender_;
+  Subscriber subscriber_;
+  const Instant verdict_deadline_;
+  Instant subscriber_deadline_ = kLongAgo;
+  Instant deadline_ = kLongAgo;
+  std::string close_reason_;
+  uint64_t late_count_ = 0;
+  bool is_closed_ = false;
+};
+
+}  // namespace feedrelay

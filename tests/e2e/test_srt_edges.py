@@ -1,0 +1,211 @@
+"""Unmodified SRT decoders call the edges, and are ordinary subscriptions."""
+
+import contextlib
+import re
+import signal
+import subprocess
+import time
+from datetime import datetime, timedelta, timezone
+
+import pytest
+from local_network import run_feedrelay, wait_until
+from media_tools import (
+    FFMPEG,
+    FRAME_RATE,
+    UdpPlayer,
+    UdpRecorder,
+    assert_on_time,
+    decode_frames,
+    encode_clip,
+    find_free_port,
+    find_run,
+    get_hash_options,
+    has_pat,
+    parse_frame_hashes,
+    split_bytes,
+)
+from srt_network import (
+    ImpairedLink,
+    enable_srt,
+    get_address,
+    get_edge,
+    grant_urls,
+    read_client_totals,
+    read_srt_status,
+    start_decoder,
+    start_publisher,
+)
+
+CLIP_DURATION_S = 20
+SECOND_GATEWAY = """
+[[nodes]]
+name = "gateway-west-2"
+role = "gateway"
+region = "west"
+addresses = ["{host}:7203", "{host}:7213"]
+admin_address = "{host}:7909"
+"""
+OVERRIDE = '\n[[route_overrides]]\nfrom = "{}"\nto = "gateway-east"\naddresses = ["{}", "{}:7211"]\n'
+
+
+@pytest.fixture(scope="module")
+def clip(tmp_path_factory):
+    """The stream, and its whole datagrams."""
+    stream = encode_clip(tmp_path_factory.mktemp("clip") / "clip.ts", duration_s=CLIP_DURATION_S).read_bytes()
+    return stream, split_bytes(stream)[:-1]
+
+
+@contextlib.contextmanager
+def play_clip(network, clip):
+    """Yields a recorder of what the publisher gets."""
+    with UdpRecorder(start_publisher(network)) as sent, UdpPlayer(clip[1], CLIP_DURATION_S, sent.port):
+        yield sent
+
+
+def wait_for_datagrams(recorders, count):
+    expected_counts = [len(recorder.datagrams) + count for recorder in recorders]
+    wait_until(
+        lambda: all(len(recorder.datagrams) >= expected for recorder, expected in zip(recorders, expected_counts)),
+        f"each decoder has output {count} more datagrams",
+    )
+
+
+def call_for_rejection(url):
+    """Returns the rejection code on the wire."""
+    codes = []
+
+    class RecordingLink(ImpairedLink):
+        def is_forwarded(self, datagram):
+            code = int.from_bytes(datagram[36:40], "big")
+            if datagram[:2] == b"\x80\x00" and 1000 <= code < 3000:
+                codes.append(code)
+            return True
+
+    with RecordingLink(get_address(url)) as link:
+        command = [*FFMPEG, "-i", link.redirect_url(url), "-f", "null", "-"]
+        assert subprocess.run(command, capture_output=True, timeout=20).returncode != 0
+    return codes[0]
+
+
+def test_decoders_get_video_byte_for_byte_and_on_time_through_loss_a_cut_and_a_crash(network, clip):
+    enable_srt(network)
+    gateways = ["gateway-west", "gateway-west-2"]
+    with contextlib.ExitStack() as stack:
+        paths = [stack.enter_context(ImpairedLink((network.host, 7201))) for _ in gateways]
+        with open(network.config_path, "a") as config:
+            config.write(SECOND_GATEWAY.format(host=network.host))
+            config.writelines(OVERRIDE.format(name, path.address, network.host) for name, path in zip(gateways, paths))
+        run_feedrelay("init", network.directory)
+        network.start_nodes()
+        sent = stack.enter_context(play_clip(network, clip))
+        urls = grant_urls(network, "holder")
+        assert {get_edge(url) for url in urls} == {"edge-1", "edge-2"}
+        recorders = []
+        cases = [("ffmpeg", ""), ("gstreamer", "&pbkeylen=24"), ("srt-live-transmit", "&pbkeylen=32")]
+        for index, (program, options) in enumerate(cases):
+            url = urls[index % 2]
+            link = stack.enter_context(ImpairedLink(get_address(url), delay_s=0.03, loss=0.03))
+            recorders.append(stack.enter_context(UdpRecorder()))
+            start_decoder(network, program, program, link.redirect_url(url) + options, recorders[-1].port)
+        wait_for_datagrams(recorders, 200)
+        for path in paths:
+            path.loss = 1
+        wait_for_datagrams(recorders, 200)
+        # One of the two has the feed at its crash.
+        for gateway in gateways:
+            network.stop_process(gateway, signal.SIGKILL)
+            wait_for_datagrams(recorders, 300)
+            network.start_nodes(gateway)
+            wait_for_datagrams(recorders, 450)
+        assert sum(read_srt_status(network, get_edge(url))["retransmitted_packets"] for url in urls) > 50
+
+    for recorder in recorders:
+        start = find_run(recorder.datagrams, sent.datagrams)
+        assert has_pat(recorder.datagrams[0])
+        assert_on_time(sent.times[start:], recorder.times)
+
+
+def test_ffmpeg_decodes_a_url_that_was_granted_before_the_nodes_started_at_a_small_mss(network, clip):
+    enable_srt(network)
+    url = grant_urls(network, "holder")[0]
+    network.start_nodes()
+    with play_clip(network, clip):
+        command = [*FFMPEG, "-analyzeduration", "500000", "-i", url + "&mss=700&pkt_size=564"]
+        decoder = subprocess.run([*command, *get_hash_options(FRAME_RATE), "-"], capture_output=True, timeout=30)
+        assert (decoder.returncode, decoder.stderr) == (0, b"")
+        assert find_run(parse_frame_hashes(decoder.stdout.decode()), decode_frames(clip[0])) % FRAME_RATE == 0
+        totals = wait_until(
+            lambda: (totals := read_client_totals(network, "holder")) and totals["released_bytes"] and totals,
+            "the caller has a delivery record",
+        )
+    assert totals["gap_packets"] == 0
+    assert re.search("passphrase=([0-9a-f]{32})", url)[1] not in network.config_path.read_text()
+
+
+def test_each_refusal_has_its_rejection_code_and_reason(network):
+    enable_srt(network)
+    network.start_nodes()
+    expiry = datetime.now(timezone.utc) + timedelta(seconds=2)
+    expired_url = grant_urls(network, "expired", "--expires", expiry.isoformat())[0]
+    revoked_url = grant_urls(network, "revoked")[0]
+    run_feedrelay("revoke", "--config", network.config_path, "revoked")
+    future_url = grant_urls(network, "future", "--not-before", (expiry + timedelta(days=1)).isoformat())[0]
+    url, backup_url = grant_urls(network, "holder", "--max-subscriptions", "1", feeds="feed-*")
+    start_decoder(network, "decoder", "srt-live-transmit", url, find_free_port())
+    wait_until(lambda: read_srt_status(network, get_edge(url))["callers"] == 1, "the first caller is accepted")
+    wait_until(lambda: datetime.now(timezone.utc) > expiry, "the grant has expired")
+
+    for call_url, expected_code, expected_reason in [
+        (url.replace("passphrase=", "passphrase=x"), 1010, "wrong_passphrase"),
+        (url.replace("u=holder", "u=revoked"), 1010, "wrong_passphrase"),
+        (re.sub("passphrase=[0-9a-f]+&", "", url), 1011, "no_passphrase"),
+        (url.replace("#!::", ""), 2400, "invalid_stream_id"),
+        (url.replace("u=holder", "u=nobody"), 2401, "unknown_holder"),
+        (backup_url, 2402, "subscription_limit"),
+        (url.replace("feed-0", "other"), 2403, "forbidden"),
+        (expired_url, 2403, "certificate_expired"),
+        (revoked_url, 2403, "certificate_revoked"),
+        (future_url, 2403, "grant_not_started"),
+        (url.replace("feed-0", "feed-9"), 2404, "unknown_feed"),
+        (url + ",m=publish", 2405, "unsupported_mode"),
+        (url + "&latency=2500000", 2406, "latency_too_high"),
+    ]:
+        assert call_for_rejection(call_url) == expected_code, expected_reason
+        wait_until(
+            lambda: any(
+                item["name"] == expected_reason
+                for item in read_srt_status(network, get_edge(call_url)).get("refusals", [])
+            ),
+            f"the status has {expected_reason}",
+        )
+    assert "latency of 2500 ms is not below the network's delay of 2500 ms" in network.read_log(get_edge(url))
+
+
+def test_a_revocation_and_a_draining_edge_disconnect_only_their_callers(network, clip):
+    enable_srt(network)
+    network.start_nodes()
+    urls = {name: sorted(grant_urls(network, name))[0] for name in ["kept", "revoked", "stalled"]}
+    with play_clip(network, clip) as sent, UdpRecorder() as kept, UdpRecorder() as others:
+        decoders = {
+            name: start_decoder(network, name, "ffmpeg", url, (kept if name == "kept" else others).port)
+            for name, url in urls.items()
+        }
+        wait_for_datagrams([kept, others], 50)
+        decoders["stalled"].send_signal(signal.SIGSTOP)
+        run_feedrelay("revoke", "--config", network.config_path, "revoked")
+        decoders["revoked"].wait(timeout=4)
+        wait_until(lambda: read_srt_status(network, "edge-1")["callers"] == 1, "the stalled caller has timed out")
+        stop_time = time.monotonic()
+        assert network.stop_process("edge-1") == 0
+        decoders["kept"].wait(timeout=3)
+        assert time.monotonic() - stop_time > 3
+    find_run(kept.datagrams, sent.datagrams)
+    assert read_client_totals(network, "kept")["gap_packets"] == 0
+    assert read_client_totals(network, "stalled")["gap_packets"] > 0
+
+
+def test_grant_needs_an_edge_with_an_srt_address(network):
+    options = ["--name", "holder", "--srt", "--region", "west", "--feeds", "*", "--output", network.directory / "urls"]
+    result = run_feedrelay("grant", "--config", network.config_path, *options, expected_status=2)
+    assert "srt_address" in result.stderr
+    assert not (network.directory / "urls").exists()
