@@ -63,7 +63,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (Instant now; provider.remaining_bytes() > 0; now += provider.ConsumeIntegral<uint8_t>() * 1ms, ++poll_count) {
     for (int count = provider.ConsumeIntegralInRange(0, 20); count > 0; --count) {
       sequence += provider.ConsumeIntegralInRange<uint32_t>(0, 3);
-      sender.add_payload(now, now + 300ms, payload, is_member ? std::optional(sequence) : std::nullopt);
+      sender.add_payload(now, now + 300ms, payload,
+                         is_member ? std::optional(SrtGroupPosition{sequence, now.time_since_epoch()}) : std::nullopt);
     }
     const SrtControl type = provider.PickValueInArray(
         {SrtControl::kAck, SrtControl::kLossReport, SrtControl::kHandshake, SrtControl::kKeyResponse});

@@ -43,7 +43,7 @@ SrtService::Shard::Shard(SrtService& service, size_t worker_index, UdpSocket soc
                          const std::shared_ptr<const NetworkConfig>& config, const Credentials& credentials)
     : network(to_vector(std::move(socket))),
       server(create_host_environment(service.workers_.get_network(worker_index), credentials), network, config,
-             std::bind_front(&SrtService::start_login, &service, worker_index)),
+             std::bind_front(&SrtService::start_login, &service, worker_index), service.groups_),
       hosted(service.workers_.get_loop(worker_index), network, *this),
       sampler(service.workers_.get_loop(worker_index), [this](Instant) { return server.get_status(); }) {}
 

@@ -50,6 +50,7 @@ class SrtService {
   void start_login(size_t worker_index, SrtLogin login, SrtServer::LoginCallback callback);
 
   WorkerPool& workers_;
+  SrtGroupBoard groups_;
   std::vector<std::unique_ptr<Shard>> shards_;
   SrtAuthenticator authenticator_;
   EventLoop login_loop_;

@@ -28,7 +28,6 @@ tl::expected<SrtLogin, SrtRefusal> parse_login(const SrtHandshake& handshake) {
     return tl::unexpected(SrtRefusal{SrtRejection::kBadMode, "unsupported_mode"});
   if (handshake.key_material.empty())
     return tl::unexpected(SrtRefusal{SrtRejection::kEncryptionMismatch, "no_passphrase"});
-  if (handshake.group) return tl::unexpected(SrtRefusal{SrtRejection::kGroup, "unsupported_group"});
   return SrtLogin{fields["u"], fields["r"], handshake.key_material};
 }
 
@@ -50,11 +49,12 @@ void SrtServerStatus::merge_status(const SrtServerStatus& other) {
 }
 
 SrtServer::SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-                     LoginService login_service)
+                     LoginService login_service, SrtGroupBoard& groups)
     : environment_(std::move(environment)),
       caller_network_(caller_network),
       config_(std::move(config)),
       login_service_(std::move(login_service)),
+      groups_(groups),
       worker_network_(*environment_.network, subscriber_queue_),
       listener_(caller_network) {}
 
@@ -64,6 +64,8 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
     if (packet && packet->destination_id == 0 && packet->has_type(SrtControl::kHandshake)) {
       if (std::optional<SrtRequest> request = listener_.receive(now, route, *packet))
         handle_request(now, std::move(*request));
+    } else if (packet && packet->type_word == SrtGroupBoard::kMessageType) {
+      groups_.receive_state(now - caller_network_.get_receive_wait(), packet->body);
     } else if (SrtSession* session = packet ? find_session(packet->destination_id) : nullptr;
                session != nullptr && session->get_request().route.remote == route.remote) {
       session->receive_from_caller(now, caller_network_.get_receive_wait(), *packet);
@@ -153,12 +155,27 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
   } else {
     options.plaintexts = std::make_shared<PlaintextCache>();  // A reload may add the feed before admission decides.
   }
+  if (request.handshake.group) options.group_member = create_group_member(now, options);
   const uint32_t socket_id = socket_ids_[key] = options.socket_id;
   auto session = std::make_unique<SrtSession>(now, std::move(options), environment_, worker_queue_, caller_network_);
   sessions_by_id_[socket_id] = session.get();
   const auto position = std::ranges::upper_bound(
       sessions_, login.feed, {}, [](const auto& other) -> const std::string& { return other->get_feed(); });
   sessions_.insert(position, std::move(session));
+}
+
+std::unique_ptr<SrtGroupMember> SrtServer::create_group_member(Instant now, const SrtSessionOptions& session) {
+  const SrtGrant& grant = *session.authentication.grant;
+  SrtGroupOptions options{.feed = session.feed,
+                          .secret = grant.edge_secret,
+                          .latency = session.latency,
+                          .member_id = load_integer<uint64_t>(generate_secret_block().data())};
+  for (const std::string& name : grant.edges) {
+    const NodeConfig* edge = config_->find_node(name);
+    if (edge != nullptr && edge->srt_address && name != environment_.credentials.get_identity().name)
+      options.other_edges.push_back(edge->get_srt_dial_address());
+  }
+  return std::make_unique<SrtGroupMember>(now, session.request, std::move(options), groups_, caller_network_);
 }
 
 void SrtServer::refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal) {

@@ -30,9 +30,10 @@ class SrtServer final : public Node {
   // Runs SrtAuthenticator, and later calls the callback on the server's thread.
   using LoginService = std::function<void(SrtLogin login, LoginCallback callback)>;
 
-  // `environment` is the worker's, with its real network. `caller_network` has the SRT port.
+  // `environment` is the worker's, with its real network. `caller_network` has the SRT port. All workers share
+  // `groups`.
   SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-            LoginService login_service);
+            LoginService login_service, SrtGroupBoard& groups);
 
   // The worker has to send through this.
   Network& get_worker_network() { return worker_network_; }
@@ -55,6 +56,7 @@ class SrtServer final : public Node {
 
   void handle_request(Instant now, SrtRequest request);
   void finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result);
+  std::unique_ptr<SrtGroupMember> create_group_member(Instant now, const SrtSessionOptions& session);
   void refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal);
   SrtSession* find_session(uint32_t socket_id) const;
   Instant poll_sessions(Instant now);
@@ -64,6 +66,7 @@ class SrtServer final : public Node {
   Network& caller_network_;
   std::shared_ptr<const NetworkConfig> config_;
   LoginService login_service_;
+  SrtGroupBoard& groups_;
   LocalQueue worker_queue_;
   LocalQueue subscriber_queue_;
   DivertingNetwork worker_network_;

@@ -73,12 +73,21 @@ void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagr
 }
 
 void SrtSession::repeat_acceptance(Instant now) {
-  if (sender_) options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id);
+  const uint32_t group_id = options_.group_member ? options_.group_member->get_group_id() : 0;
+  if (sender_) options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id, group_id);
 }
 
 void SrtSession::poll(Instant now) {
   if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_.poll(now);
   if (!close_reason_.empty()) return close(now, close_reason_);
+  if (SrtGroupMember* member = options_.group_member.get()) {
+    group_deadline_ = member->poll(now);
+    if (member->has_conflict()) return close(now, "another member of its group has chosen other sequence numbers");
+    if (!sender_ && is_admitted_ && member->is_ready()) {
+      accept_caller(now);
+      group_deadline_ = member->poll(now);
+    }
+  }
   if (!sender_ && now >= verdict_deadline_)
     return close(now, std::string(get_reason_name(Denial::kCapacityUnconfirmed)));
   if (sender_) {
@@ -107,21 +116,35 @@ void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
     deadline_ = now;
     return;
   }
-  sender_.emplace(now,
-                  options_.request.create_terms(options_.latency, choose_srt_time_origin(now, options_.latency),
-                                                options_.authentication.keys),
+  is_admitted_ = true;
+  if (!options_.group_member) accept_caller(now);
+}
+
+void SrtSession::accept_caller(Instant now) {
+  SrtGroupMember* member = options_.group_member.get();
+  const Instant time_origin =
+      member != nullptr ? member->get_time_origin() : choose_srt_time_origin(now, options_.latency);
+  sender_.emplace(now, options_.request.create_terms(options_.latency, time_origin, options_.authentication.keys),
                   network_);
+  if (member != nullptr) member->attach_sender(*sender_);
   repeat_acceptance(now);
 }
 
 void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                             const MediaKey& key) {
-  FEEDRELAY_CHECK(sender_.has_value());
+  // With a very short delay, a member may still be choosing its group.
+  if (!sender_) accept_caller(now);
   const Instant first_slot = deadline - kMaxReleaseLateness;
   const WallTime first_timestamp = packets.front()->get_header().timestamp;
-  for (const Packet* packet : packets)
-    sender_->add_payload(now, first_slot + (packet->get_header().timestamp - first_timestamp),
-                         options_.plaintexts->get_payload(*packet, key));
+  for (const Packet* packet : packets) {
+    const Instant slot = first_slot + (packet->get_header().timestamp - first_timestamp);
+    SrtPayload payload = options_.plaintexts->get_payload(*packet, key);
+    if (options_.group_member) {
+      options_.group_member->add_packet(packet->get_header(), slot, std::move(payload));
+    } else {
+      sender_->add_payload(now, slot, std::move(payload));
+    }
+  }
 }
 
 OutputLosses SrtSession::get_output_losses() const {
@@ -137,7 +160,8 @@ void SrtSession::update_deadline() {
   if (!close_reason_.empty() || (sender_ && sender_->get_close_reason())) {
     deadline_ = kLongAgo;
   } else {
-    deadline_ = std::min(subscriber_deadline_, sender_ ? sender_->get_deadline() : verdict_deadline_);
+    deadline_ =
+        std::min({subscriber_deadline_, group_deadline_, sender_ ? sender_->get_deadline() : verdict_deadline_});
   }
 }
 

@@ -4,6 +4,7 @@
 #include "roles/srt_server/local_network.h"
 #include "roles/srt_server/plaintext_cache.h"
 #include "roles/srt_server/srt_authenticator.h"
+#include "roles/srt_server/srt_group_member.h"
 #include "roles/subscriber/subscriber.h"
 #include "transport/srt/srt_handshake.h"
 
@@ -21,6 +22,7 @@ struct SrtSessionOptions {
   Duration latency{};
   Duration delay{};
   std::shared_ptr<PlaintextCache> plaintexts;
+  std::unique_ptr<SrtGroupMember> group_member;  // Null unless the request has a group.
 };
 
 class SrtSession final : private SubscriberListener {
@@ -54,6 +56,7 @@ class SrtSession final : private SubscriberListener {
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   OutputLosses get_output_losses() const override;
+  void accept_caller(Instant now);
   void update_deadline();
 
   SrtSessionOptions options_;
@@ -63,9 +66,11 @@ class SrtSession final : private SubscriberListener {
   Subscriber subscriber_;
   const Instant verdict_deadline_;
   Instant subscriber_deadline_ = kLongAgo;
+  Instant group_deadline_ = kNever;
   Instant deadline_ = kLongAgo;
   std::string close_reason_;
   uint64_t late_count_ = 0;
+  bool is_admitted_ = false;
   bool is_closed_ = false;
 };
 

@@ -21,10 +21,12 @@ constexpr uint32_t kWindowReserve = 64;
 
 }  // namespace
 
-void SrtSendBuffer::add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index) {
+void SrtSendBuffer::add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index,
+                                std::optional<Duration> stream_time) {
   const size_t size = payload->size();
   FEEDRELAY_CHECK(size <= UINT16_MAX);
-  Entry entry{std::move(payload), due_time, send_time, index, payload_count_++, 0, static_cast<uint16_t>(size)};
+  Entry entry{std::move(payload), due_time,         send_time, index,
+              stream_time,        payload_count_++, 0,         static_cast<uint16_t>(size)};
   if (size == 0) return;  // SRT has no empty packets.
   count_unwritten(entry, 1);
   if (size <= max_payload_bytes_) return waiting_.push_back(std::move(entry));
@@ -45,10 +47,13 @@ void SrtSendBuffer::acknowledge(Instant arrival_time, int64_t end_index, std::op
   end_index = std::min(end_index, next_index_);
   if (end_index < acknowledged_index_) return;
   acknowledged_index_ = end_index;
+  // A member that joins a group is first acknowledged when the caller has output the earlier packets of the others.
+  const bool is_joining = !sent_.empty() && sent_.front().stream_time && !has_acknowledgement_;
   if (free_window) free_window_ = std::min(*free_window, flow_window_);
   for (; !sent_.empty() && sent_.front().index < end_index; sent_.pop_front()) {
     const Entry& entry = sent_.front();
-    const bool is_in_doubt = entry.is_in_doubt || feedback_time_ < entry.send_time;
+    const bool is_in_doubt = (entry.is_in_doubt && !is_joining) || feedback_time_ < entry.send_time;
+    has_acknowledgement_ = true;
     if (is_in_doubt && arrival_time - timing.one_way_delay > entry.due_time)
       count_loss(entry, counters_.unconfirmed_payloads);
   }

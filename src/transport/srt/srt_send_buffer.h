@@ -35,7 +35,8 @@ class SrtSendBuffer {
     Instant due_time;   // When the receiver is to output it.
     Instant send_time;  // Before the first transmission, the earliest one. Then that of the last one.
     int64_t index = kNoIndex;
-    uint32_t payload_number = 0;  // The same for the parts of one payload.
+    std::optional<Duration> stream_time;  // Its timestamp without a wrap, if a group has agreed on one.
+    uint32_t payload_number = 0;          // The same for the parts of one payload.
     uint16_t offset = 0;
     uint16_t size = 0;
     uint8_t send_count = 0;
@@ -66,7 +67,8 @@ class SrtSendBuffer {
 
   // Without an `index`, a packet gets the next one when it is sent, and a payload that is too large is divided. With
   // one, which must ascend, such a payload is lost.
-  void add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index);
+  void add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index,
+                   std::optional<Duration> stream_time);
 
   // The receiver needs nothing before `end_index`, and has room for `free_window` packets from there on.
   void acknowledge(Instant arrival_time, int64_t end_index, std::optional<uint32_t> free_window);
@@ -117,6 +119,7 @@ class SrtSendBuffer {
   Instant first_transmission_time_ = kLongAgo;  // Of the newest packet.
   Instant feedback_time_ = kLongAgo;
   Instant timeout_repair_time_ = kLongAgo;
+  bool has_acknowledgement_ = false;
   bool was_blocked_ = false;
   SrtSendCounters counters_;
 };

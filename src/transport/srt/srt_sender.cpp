@@ -74,17 +74,21 @@ SrtSender::SrtSender(Instant now, SrtConnectionTerms terms, Network& network)
   if (terms_.round_trip) record_round_trip(*terms_.round_trip);
 }
 
-void SrtSender::add_payload(Instant now, Instant due_time, SrtPayload payload, std::optional<uint32_t> sequence) {
+void SrtSender::add_payload(Instant now, Instant due_time, SrtPayload payload,
+                            std::optional<SrtGroupPosition> position) {
   if (close_reason_) return;
   int64_t index = SrtSendBuffer::kNoIndex;
-  if (sequence) {
-    index = get_index(*sequence, last_assigned_index_.value_or(0));
+  if (position) {
+    index = get_index(position->sequence, last_assigned_index_.value_or(0));
     // The receiver has had another payload under that number.
     if (last_assigned_index_ && index <= *last_assigned_index_) return;
     last_assigned_index_ = index;
+    // The receiver's correction of clock drift then keeps its output at the due times.
+    terms_.time_origin += get_stream_time(due_time) - position->stream_time;
   }
   const Instant send_time = due_time - terms_.latency - buffer_.timing.one_way_delay - send_interval_;
-  buffer_.add_payload(std::move(payload), std::max(now, send_time), due_time, index);
+  buffer_.add_payload(std::move(payload), std::max(now, send_time), due_time, index,
+                      position ? std::optional(position->stream_time) : std::nullopt);
   if (send_time_ == kNever) send_time_ = get_next_tick(now);
 }
 
@@ -234,7 +238,7 @@ void SrtSender::send_batch(Instant now, std::span<const SrtSendBuffer::Transmiss
   for (size_t position = 0; position < batch.size(); ++position) {
     const SrtSendBuffer::Entry& entry = *batch[position].entry;
     const uint32_t sequence = get_sequence(entry.index);
-    const Duration stream_time = get_stream_time(entry.due_time);
+    const Duration stream_time = entry.stream_time.value_or(get_stream_time(entry.due_time));
     if (stream_time > wrap_window_start_ && stream_time < wrap_window_start_ + kWrapWindow)
       wrap_window_start_ = find_wrap_window(stream_time);
     const uint32_t flags = kWholeMessage | (entry.key ? kEvenKey << static_cast<int>(*entry.key) : 0) |

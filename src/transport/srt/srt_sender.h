@@ -38,13 +38,18 @@ enum class SrtCloseReason : uint8_t {
 };
 std::string_view describe_close_reason(SrtCloseReason reason);
 
+// What the members of a group have to agree on for each payload.
+struct SrtGroupPosition {
+  uint32_t sequence = 0;
+  Duration stream_time{};  // The timestamp, without a wrap. The sender's clock follows it.
+};
+
 class SrtSender {
  public:
   SrtSender(Instant now, SrtConnectionTerms terms, Network& network);
 
-  // Due times must not decrease by more than a few milliseconds. `sequence` is for the members of a group, which have
-  // to agree on it: see SrtSendBuffer::add_payload.
-  void add_payload(Instant now, Instant due_time, SrtPayload payload, std::optional<uint32_t> sequence = {});
+  // Due times must not decrease by more than a few milliseconds. A payload with a `position` is never divided.
+  void add_payload(Instant now, Instant due_time, SrtPayload payload, std::optional<SrtGroupPosition> position = {});
   // `packet` is from the peer, and has waited for `wait` in the socket. Handshakes are ignored.
   void receive(Instant now, Duration wait, const SrtPacket& packet);
   // Call it at get_deadline.
@@ -56,12 +61,14 @@ class SrtSender {
   std::optional<SrtCloseReason> get_close_reason() const { return close_reason_; }
   const SrtConnectionTerms& get_terms() const { return terms_; }
   const SrtSendCounters& get_counters() const { return buffer_.get_counters(); }
-  Duration get_round_trip() const { return buffer_.timing.round_trip; }
+  // True once the receiver is known to have completed the handshake.
+  bool has_peer_answered() const { return has_round_trip_; }
+  // The timestamp of a payload with `due_time`, without a wrap.
+  Duration get_stream_time(Instant due_time) const;
 
  private:
   uint32_t get_sequence(int64_t index) const;
   int64_t get_index(uint32_t sequence, int64_t nearby_index) const;
-  Duration get_stream_time(Instant due_time) const;
   Instant get_next_tick(Instant now) const;
   void receive_ack(Instant now, Duration wait, const SrtPacket& packet);
   void receive_loss_report(Instant now, Duration wait, const SrtPacket& packet);

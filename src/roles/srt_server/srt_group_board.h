@@ -1,0 +1,81 @@
+// What an edge knows of the members of its callers' SRT groups, on any of its workers and at other edges.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "transport/srt/srt_packet.h"
+
+namespace feedrelay {
+
+// From `first_sequence` of `epoch` on, a packet's SRT sequence number and timestamp follow from its own.
+struct SrtGroupAnchor {
+  uint32_t generation = 0;  // Counts the group's anchors.
+  EpochId epoch{};
+  Sequence first_sequence = 0;
+  uint32_t first_srt_sequence = 0;
+  Duration time_offset{};
+
+  uint32_t get_srt_sequence(Sequence sequence) const {
+    return static_cast<uint32_t>(first_srt_sequence + (sequence - first_sequence)) & kSrtSequenceMask;
+  }
+  bool operator==(const SrtGroupAnchor&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(generation, epoch, first_sequence, first_srt_sequence, time_offset);
+  }
+};
+
+struct SrtMemberState {
+  enum class Stage : uint8_t { kProposed, kAccepted, kConfirmed };
+  static constexpr uint8_t kType = 1;
+
+  uint64_t member_id = 0;
+  uint64_t version = 0;   // Increases with each message.
+  uint32_t group_id = 0;  // What the caller is told. It rejects a member whose ID differs from its first one's.
+  Stage stage = Stage::kProposed;
+  Duration clock{};                     // The member's SRT timestamp, without a wrap.
+  std::vector<SrtGroupAnchor> anchors;  // The last two, the older one first.
+  Sequence end_sequence = 0;            // Follows its last packet under the newest anchor.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(member_id, version, group_id, stage, clock, anchors, end_sequence);
+  }
+};
+
+// Thread-safe. It keeps nothing of a group that has no member at this edge.
+class SrtGroupBoard {
+ public:
+  // The type of the control packets between edges, in SRT's range for extensions.
+  static constexpr uint32_t kMessageType = 0xffff4652;
+
+  struct Member {
+    SrtMemberState state;
+    Instant time;  // Of `state`.
+    bool is_local = false;
+  };
+
+  // Stores the state of a member at this edge, and returns the others, also those that have fallen silent. `secret`
+  // authenticates the messages of the group with `key`.
+  std::vector<Member> exchange_state(Instant now, const Block& key, const Buffer& secret, const SrtMemberState& state);
+  void remove_member(const Block& key, uint64_t member_id);
+
+  static Buffer encode_state(const Block& key, const Buffer& secret, const SrtMemberState& state);
+  // Ignores a `message` that is outdated, not authentic, or of an unknown group.
+  void receive_state(Instant arrival_time, Bytes message);
+
+ private:
+  struct Group {
+    Buffer secret;
+    std::vector<Member> members;
+  };
+
+  static void store_member(Group& group, Member member);
+
+  std::mutex mutex_;
+  std::map<Block, Group> groups_;
+};
+
+}  // namespace feedrelay
