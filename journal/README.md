@@ -29,6 +29,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Copies between gateways and edges](fan-out.md)
 - [Sites: several feeds on one short queue](sites.md)
 - [Shedding load](overload.md)
+- [Telling a full uplink from policed sites](uplink-experiment.md)
 - [Spending the delay before shedding](slack-scheduler.md)
 - [What the protocol does when CPU time runs out](cpu-shortage.md)
 - [Stalls of a virtual CPU](cpu-stalls.md)

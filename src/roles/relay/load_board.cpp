@@ -39,6 +39,8 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
   totals_.uplink_rate =
       std::min(meter_.get_limit(), configured_rate * (configured_rate < kUnlimitedRate ? kMediaShare : 1));
   totals_.is_uplink_measured = meter_.get_limit() < configured_rate;
+  totals_.is_experiment = meter_.is_experiment() && totals_.is_uplink_measured;
+  totals_.cut_time = meter_.get_cut_time();
   totals_.is_full =
       demand_ * kRepairFactor > meter_.get_limit() || meter_.has_common_loss() ||
       std::ranges::any_of(uplink_samples_, [](const UplinkSample& sample) { return sample.waiting_count > 0; });
@@ -68,10 +70,7 @@ WorkerLoad LoadBoard::get_load() const {
                    .host_utilization = host_utilization_};
   // A limit that is only an experiment moves no subscription.
   for (WorkerLoad load : loads_) {
-    if (meter_.is_experiment() && load.is_uplink_limited) {
-      load.served_fraction = WorkerLoad::kNotMeasured;
-      load.starved_rank.reset();
-    }
+    if (meter_.is_experiment() && load.is_uplink_limited) load.served_fraction = WorkerLoad::kNotMeasured;
     total.merge(load);
   }
   // Links that lose packets have no time to wait until the workers are late as well.

@@ -20,6 +20,8 @@ class LoadBoard {
     DataRate stream_rate;
     DataRate uplink_rate;  // What all workers together may send.
     bool is_uplink_measured = false;
+    bool is_experiment = false;
+    Instant cut_time = kLongAgo;
     uint64_t confirmation_count = 0;  // See UplinkMeter.
     bool is_full = false;  // Subscriptions are suspended, or the demand has reached the measured uplink rate.
   };

@@ -105,8 +105,8 @@ void LinkSender::update_load(Instant now) {
     load_.margin = std::min(load_.margin, std::max(slack, feed.get_arrival_margin()));
     if (stream->is_live()) load_.demand += feed.get_wire_rate();
     slack_floor_ =
-        std::max(slack_floor_,
-                 scheduler_.is_uplink_measured() ? delay / 2 : get_slack_floor(delay, stream->get_demand().reserve));
+        std::max(slack_floor_, scheduler_.is_uplink_measured() ? delay * 3 / 8
+                                                               : get_slack_floor(delay, stream->get_demand().reserve));
     stream->defer_backlog(now);
   }
   update_interval(now);
@@ -434,7 +434,8 @@ LinkProgress LinkSender::prepare_progress(Instant now, uint8_t path_index) {
   return {.settle_time = settles_at_once ? 0s : paths_.get_settle_time(now, path_index, load_),
           .interval = get_announced_interval(),
           .condition = condition,
-          .requests_report = paths_.get_count() > 1 || !paths_.get_path(path_index).has_round_trip(),
+          .requests_report =
+              paths_.get_count() > 1 || scheduler_.needs_all_reports() || !paths_.get_path(path_index).has_round_trip(),
           .is_narrow = paths_.is_narrow(),
           .has_gateway_shortage = scheduler_.has_gateway_shortage(now)};
 }

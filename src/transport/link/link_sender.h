@@ -142,8 +142,9 @@ class LinkSender {
   Duration reviewed_margin_{};       // Of its frontier, at the last review.
   Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
   QueueKey queue_key_;
-  Instant enqueue_time_ = kNever;  // Since when it has waited for a turn.
-  LinkLoss loss_;                  // Without the site.
+  Instant enqueue_time_ = kNever;        // Since when it has waited for a turn.
+  Instant loss_sample_time_ = kLongAgo;  // The send time up to which loss_ covers the reports.
+  LinkLoss loss_;                        // Without the site.
   bool is_queued_ = false;
   bool has_backlog_ = false;  // Its last turn has left packets to send.
   bool is_paced_ = false;     // The last batch was cut short by a rate limit, and more packets wait.

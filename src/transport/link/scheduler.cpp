@@ -75,8 +75,8 @@ void Scheduler::enqueue_link(Instant now, LinkSender& link) {
 void Scheduler::advance_queues(Instant now) {
   while (!spare_queue_.empty() && spare_queue_.begin()->first.first <= now)
     requeue_link(now, *spare_queue_.begin()->second);
-  if (!policy_.is_last_hop || !is_late() || !(is_cut_ || is_overloaded())) return;
-  while (!deadline_queue_.empty() && deadline_queue_.begin()->first.first <= now) {
+  if (!policy_.is_last_hop || !(is_uplink_experiment_ || (is_late() && (is_cut_ || is_overloaded())))) return;
+  while (!deadline_queue_.empty() && (is_uplink_experiment_ || deadline_queue_.begin()->first.first <= now)) {
     LinkSender* link = deadline_queue_.begin()->second;
     deadline_queue_.erase(deadline_queue_.begin());
     rank_queue_.emplace(std::pair(link->rank_, link->queue_key_.second), link);

@@ -47,6 +47,11 @@ class Scheduler {
     uplink_rate_ = rate;
     is_uplink_measured_ = is_measured;
   }
+  // During an experiment of UplinkMeter, subscriptions go by rank. Loss counts only if it was sent after `cut_time`.
+  void set_uplink_experiment(bool is_experiment, Instant cut_time) {
+    is_uplink_experiment_ = is_experiment;
+    uplink_cut_time_ = cut_time;
+  }
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);
@@ -173,6 +178,8 @@ class Scheduler {
   Duration get_lateness() const { return lateness_; }
   // True if a burst is short on the uplink.
   bool has_fast_uplink() const { return uplink_rate_.get_bytes(kUplinkBurst) > kMaxBurstPackets * kFullPacketBytes; }
+  // A link without loss reports rarely. While most others have loss, its reports show that the uplink is not the cause.
+  bool needs_all_reports() const { return is_uplink_measured_ || has_widespread_loss_; }
   bool is_uplink_measured() const { return is_uplink_measured_; }
   bool has_spare_uplink() const { return demand_ < uplink_rate_ * 0.8; }
   const LinkPolicy& get_policy() const { return policy_; }
@@ -259,6 +266,9 @@ class Scheduler {
 
   DataRate uplink_rate_ = kUnlimitedRate;
   bool is_uplink_measured_ = false;
+  bool is_uplink_experiment_ = false;
+  bool has_widespread_loss_ = false;
+  Instant uplink_cut_time_ = kLongAgo;
   TokenBucket uplink_bucket_;
   TokenBucket train_bucket_;
   Instant pacing_end_ = kLongAgo;

@@ -107,7 +107,8 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
            link.get_frontier() - now <= std::min(link.reviewed_margin_, link.slack_floor_ * 2 / 3);
   });
   for (LinkSender* link : links) link->reviewed_margin_ = link->get_frontier() - now;
-  starved_rank_ = starved != rank_queue_.end() ? std::optional(starved->first.first) : std::nullopt;
+  starved_rank_ =
+      starved != rank_queue_.end() && !is_uplink_experiment_ ? std::optional(starved->first.first) : std::nullopt;
   if (is_late())
     spdlog::trace("slack {:.0f} ms above the floor, lag {:.0f} ms, input wait {:.0f} ms, served fraction {:.2f}",
                   to_milliseconds(sample.slack.value_or(0s)), to_milliseconds(meter_.get_lag()),
@@ -123,8 +124,12 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
   double lost_count = 0;
   for (LinkSender* link : links) {
     // A full uplink affects the best path too, and the loss of a worse one is that path's own.
-    const auto [reported_packets, lost_packets] =
-        link->paths_.get_path(link->paths_.get_ranking().front()).take_loss_sample();
+    Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
+    auto [reported_packets, lost_packets] = path.take_loss_sample();
+    if (std::exchange(link->loss_sample_time_, path.get_confirmed_time()) < uplink_cut_time_) {
+      reported_packets = lost_packets = 0;
+      link->loss_ = {};
+    }
     uplink_sample_.reported_packets += reported_packets;
     link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;
     lost_count += lost_packets;
@@ -142,8 +147,9 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
     const bool has_own_path = policy_.is_last_hop || link->is_regional_;
     LinkLoss& loss = uplink_sample_.links.emplace_back(link->loss_);
     loss.site = has_own_path ? hash_site(link->connection_) : 0;
-    loss.is_guaranteed = link->is_guaranteed_;
   }
+  const auto is_lossy = [](const LinkLoss& loss) { return loss.lost_packets > kCongestionLoss * loss.sent_packets; };
+  has_widespread_loss_ = 2 * std::ranges::count_if(uplink_sample_.links, is_lossy) > std::ssize(links);
   if (lost_count <= uplink_sample_.demand.get_bytes(kReviewInterval) / kFullPacketBytes * kCongestionLoss / 2) {
     uplink_sample_.lossy_review_count = 0;
     return;

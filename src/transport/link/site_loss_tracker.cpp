@@ -20,11 +20,10 @@ constexpr double kMaxWindowLossSpread = 4;
 constexpr double kMaxMeanLossSpread = 2;
 // A weak site that was suspended or has used another edge is still weak when it returns.
 constexpr Duration kSiteRetention = 1min;
-// A site without reports, such as a newcomer, is no evidence that the uplink has room. One without loss reports rarely.
-constexpr Duration kReportTimeout = 1s;
+// A site with fewer, such as a newcomer or one that waits for its turn, is no evidence that the uplink has room.
 constexpr double kMinReportedPackets = 4;
 
-double compute_loss(const LinkLoss& sum) { return sum.lost_packets / std::max(sum.sent_packets, 1.0); }
+double compute_loss(const LinkLoss& sum) { return sum.lost_packets / std::max(sum.reported_packets, 1.0); }
 
 double get_lower_quartile(const std::vector<double>& sorted_values) {
   return sorted_values[(sorted_values.size() - 1) / 4];
@@ -34,13 +33,12 @@ void add_packets(LinkLoss& sum, const LinkLoss& link) {
   sum.sent_packets += link.sent_packets;
   sum.lost_packets += link.lost_packets;
   sum.reported_packets += link.reported_packets;
-  sum.is_guaranteed |= link.is_guaranteed;
 }
 
 }  // namespace
 
 bool SiteLossTracker::Site::has_evidence(Instant now) const {
-  return service_time == now && now - report_time < kReportTimeout;
+  return service_time == now && std::min(current.reported_packets, current.sent_packets) >= kMinReportedPackets;
 }
 
 SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const LinkLoss> links, bool is_experiment) {
@@ -49,24 +47,17 @@ SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const Li
   LinkLoss total;
   LinkLoss healthy;
   std::vector<double> losses;
-  size_t guaranteed_count = 0;
-  double loss_free_count = 0;
   for (const auto& [key, site] : sites_) {
     if (!site.has_evidence(now)) continue;
     add_packets(total, site.current);
     if (site.is_weak) continue;
     add_packets(healthy, site.current);
     losses.push_back(compute_loss(site.current));
-    if (!site.current.is_guaranteed) continue;
-    ++guaranteed_count;
-    if (losses.back() < kCongestionLoss / 2) ++loss_free_count;
   }
   Summary summary;
-  if (guaranteed_count >= kMinSiteCount)
-    summary.loss_free_fraction = loss_free_count / static_cast<double>(guaranteed_count);
   if (compute_loss(total) > 0)
     summary.healthy_loss_ratio = std::clamp(compute_loss(healthy) / compute_loss(total), 0.0, 1.0);
-  if (losses.size() < kMinSiteCount) return summary;
+  if (losses.size() < (is_experiment ? 1 : kMinSiteCount)) return summary;
   summary.has_enough_sites = true;
   std::ranges::sort(losses);
   const double max_common_loss = get_lower_quartile(losses) * kMaxWindowLossSpread;
@@ -82,8 +73,6 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
     if (site.service_time != now) site.current = {};
     site.service_time = now;
     add_packets(site.current, link);
-    if (std::min(link.reported_packets, link.sent_packets) >= std::max(kMinReportedPackets, link.sent_packets / 2))
-      site.report_time = now;
   }
   std::erase_if(sites_, [&](const auto& entry) { return now - entry.second.service_time > kSiteRetention; });
 }

@@ -15,7 +15,6 @@ struct LinkLoss {
   double sent_packets = 0;
   double lost_packets = 0;
   double reported_packets = 0;  // The packets whose fate the peer has reported.
-  bool is_guaranteed = false;
 };
 
 // Over a second or two, a full uplink drops the same fraction at every site. A site that loses far more than the best
@@ -26,7 +25,6 @@ class SiteLossTracker {
     double common_loss = 0;         // The part that most healthy sites share. 0 if there are too few to tell.
     double healthy_loss_ratio = 1;  // The loss of the healthy sites over that of all sites, at most 1.
     bool has_enough_sites = false;
-    double loss_free_fraction = 0;  // Of the sites with a guarantee. 0 if there are too few to tell.
   };
 
   // Call once per measurement window, with the links of all workers. While `is_experiment`, the sites keep their
@@ -38,7 +36,6 @@ class SiteLossTracker {
     LinkLoss current{};
     double mean_loss = 0;  // Over the last windows in which the site was served.
     Instant service_time = kLongAgo;
-    Instant report_time = kLongAgo;  // Of the last window whose packets it has mostly reported.
     bool is_weak = false;
 
     bool has_evidence(Instant now) const;

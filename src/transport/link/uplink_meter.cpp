@@ -28,17 +28,6 @@ constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
 constexpr double kForeignLossNoise = 1.5;
-// Loss shows policers if it returns within this time of a limit's first cut, and reaches both of these. A limit that is
-// older has carried the served sites at their full rate.
-constexpr Duration kPolicerDetectionTime = 2s;
-constexpr double kMinPolicerLoss = 0.15;
-constexpr double kMinPolicerLossRatio = 0.6;  // Of the loss before the experiment.
-// Policers start an experiment only if three quarters of the sites have one.
-constexpr double kMaxUnpolicedFraction = 0.25;
-// The rate of an edge at its limit varies by this factor between windows.
-constexpr double kSendRateNoise = 1.1;
-// Each further experiment would shed subscriptions again.
-constexpr Duration kPolicerMemory = 20s;
 // Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
 // rate, and faster as that measurement ages.
 constexpr double kFastGrowth = 0.7;
@@ -71,7 +60,7 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
       std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
   measurement.has_enough_sites = sites.has_enough_sites;
-  measurement.loss_free_fraction = sites.loss_free_fraction;
+  measurement.is_reported = 2 * sum.reported_packets > sum.sent_packets;
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
   measurement.round_trip = from_seconds(sum.round_trip_seconds / std::max(sum.reviewed_links, 1.0));
@@ -87,7 +76,8 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
 
   const Measurement measurement = measure_window(now, starts, samples);
-  has_common_loss_ = measurement.loss > kCongestionLoss && measurement.common_loss > kMaxResidualLoss;
+  has_common_loss_ = measurement.loss > kCongestionLoss &&
+                     (measurement.common_loss > kMaxResidualLoss || (cut_count_ > 0 && !is_confirmed()));
   // Loss that began at a few sites may be their own, so an experiment that seems to end it has to be repeated.
   if (!measurement.has_enough_sites && measurement.is_lasting && measurement.loss > kCongestionLoss &&
       limit_ >= kUnlimitedRate)
@@ -97,26 +87,23 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
   const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
-  if (has_policed_sites(now, measurement)) {
-    foreign_loss_ = *steady_load_loss_;
-    foreign_loss_memory_ = kPolicerMemory;
-    foreign_loss_expiry_ = now + kPolicerMemory;
-    settle_time_ = kWindow;
-    return lift_limit();
-  }
   if (is_expected ? has_common_loss_ : is_new_loss) {
-    settle_time_ = kWindow + measurement.round_trip;
+    settle_time_ = kWindow / 4 + measurement.round_trip;
     return handle_loss(now, measurement);
   }
   if (measurement.common_loss <= kMaxResidualLoss && measurement.demand > DataRate{})
     loss_free_rates_ = {loss_free_rates_[1],
                         std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
                                                   measurement.send_rate * (1 / kMaxRepairFactor)))};
-  if (cut_count_ > 0 && (has_recent_foreign_loss(now) || (!measurement.has_enough_sites && !is_confirmed()))) {
-    // The other cause may just have ended, or too few sites are left to tell. If neither, the loss returns.
+  const bool is_idle = measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio;
+  if (cut_count_ > 0 &&
+      (has_recent_foreign_loss(now) || ((is_idle || !measurement.has_enough_sites) && !is_confirmed()))) {
+    // The other cause or the media may just have ended, or no site is left to tell. If not, the loss returns.
     foreign_loss_expiry_ = kLongAgo;
     settle_time_ = kWindow;
     lift_limit();
+  } else if (cut_count_ > 0 && !is_confirmed() && !measurement.is_reported) {
+    return;
   } else if (std::exchange(cut_count_, 0) > 0) {
     confirmed_rate_ = limit_;
     ++confirmation_count_;
@@ -125,26 +112,11 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   }
 }
 
-// A cut slows every link, so it also ends the loss at policers. Shedding then gives some links their full rate again.
-// On a full uplink they lose nothing, and one that has become slower still loses packets on all links.
-bool UplinkMeter::has_policed_sites(Instant now, const Measurement& measurement) const {
-  if (!steady_load_loss_ || !is_confirmed() || now - first_cut_time_ >= kPolicerDetectionTime) return false;
-  const bool has_shed = measurement.demand > DataRate{} && measurement.demand <= limit_;
-  const DataRate safe_rate = confirmed_rate_ > DataRate{} ? confirmed_rate_ : limit_;
-  return has_shed && measurement.send_rate < safe_rate * kSendRateNoise &&
-         measurement.loss > std::max(kMinPolicerLoss, *steady_load_loss_ * kMinPolicerLossRatio) &&
-         measurement.common_loss < measurement.loss / 2 && measurement.loss_free_fraction < kMaxUnpolicedFraction;
-}
-
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   const DataRate delivery_rate = measurement.get_delivery_rate();
-  spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s", 100 * measurement.loss, measurement.send_rate.to_mbps());
-  if (limit_ >= kUnlimitedRate) {
-    first_cut_time_ = now;
-    steady_load_loss_ = measurement.demand <= loss_free_rates_[0] ? std::optional(measurement.loss) : std::nullopt;
-  }
+  spdlog::debug("the peers lose {:.0f}% ({:.0f}% in common) of {:.1f} Mbit/s", 100 * measurement.loss,
+                100 * measurement.common_loss, measurement.send_rate.to_mbps());
   max_loss_ = std::max(measurement.loss, cut_count_ > 0 ? max_loss_ : 0);
-  has_responded_ = measurement.loss < max_loss_ / 2 && !has_recent_foreign_loss(now);
   // Loss is reported late, so the first measurement is too low for a comparison.
   const bool is_unaffected = measurement.loss > max_loss_ * kMinLossRatio && cut_count_ >= 2;
   // A full uplink delivers the same after a cut. Other loss leaves a fraction of each lower limit.
@@ -153,7 +125,7 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   if (is_unaffected || has_lost_throughput || cut_count_ == kMaxCutCount) {
     foreign_loss_memory_ = has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory)
                                                         : kMinForeignLossMemory;
-    foreign_loss_ = measurement.loss;
+    foreign_loss_ = max_loss_;
     foreign_loss_expiry_ = now + foreign_loss_memory_;
     return lift_limit();
   }
@@ -172,7 +144,9 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 
 void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
   const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
-  limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? kFastGrowth : slow_growth) * to_seconds(elapsed));
+  // The further the limit has passed the measured rate without loss, the less that rate says about the present one.
+  const double fast_growth = kFastGrowth * std::clamp(limit_ / confirmed_rate_, 1.0, kIneffectiveFactor);
+  limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? fast_growth : slow_growth) * to_seconds(elapsed));
   if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
 }
 
@@ -184,7 +158,6 @@ void UplinkMeter::lift_limit() {
   limit_ = kUnlimitedRate;
   cut_count_ = 0;
   confirmed_rate_ = {};
-  has_responded_ = false;
 }
 
 }  // namespace feedrelay

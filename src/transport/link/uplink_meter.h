@@ -30,7 +30,8 @@ struct UplinkSample {
 };
 
 // Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
-// meter limits the relay to the rate that arrives. A full uplink then stops losing packets, and other loss goes on.
+// meter limits the relay to the rate that arrives, and an edge gives that rate to its first subscriptions in full. They
+// then lose nothing on a full uplink, and as much as before behind policers of their own or on a lossy path.
 // Afterwards the limit rises again, quickly while subscriptions wait for it.
 class UplinkMeter {
  public:
@@ -39,12 +40,14 @@ class UplinkMeter {
 
   // What the relay may send, or kUnlimitedRate.
   DataRate get_limit() const { return limit_; }
-  // True from the first experiment that has ended or halved the loss, until the limit is lifted.
-  bool is_confirmed() const { return confirmed_rate_ > DataRate{} || has_responded_; }
+  // True from the first experiment that has ended the loss, until the limit is lifted.
+  bool is_confirmed() const { return confirmed_rate_ > DataRate{}; }
   // True while an unconfirmed limit holds, and until the workers' reports show that it was lifted.
   bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
   // True from the first sign of a full uplink, which may be too weak for an experiment.
   bool has_common_loss() const { return has_common_loss_; }
+  // When the limit was last lowered.
+  Instant get_cut_time() const { return cut_time_; }
   // Changes whenever loss has turned out to be the uplink's.
   uint64_t get_confirmation_count() const { return confirmation_count_; }
 
@@ -52,10 +55,10 @@ class UplinkMeter {
   struct Measurement {
     DataRate send_rate;
     DataRate demand;
-    double loss = 0;                // Without the weak sites.
-    double common_loss = 0;         // The part that most sites share.
-    double loss_free_fraction = 0;  // Of the sites that get their full rate.
-    bool is_lasting = false;        // An interruption is reported all at once.
+    double loss = 0;           // Without the weak sites.
+    double common_loss = 0;    // The part that most sites share.
+    bool is_lasting = false;   // An interruption is reported all at once.
+    bool is_reported = false;  // The reports cover most of what was sent.
     bool has_enough_sites = false;
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
@@ -65,7 +68,6 @@ class UplinkMeter {
 
   Measurement measure_window(Instant now, const std::vector<UplinkSample>& starts,
                              const std::vector<UplinkSample>& ends);
-  bool has_policed_sites(Instant now, const Measurement& measurement) const;
   void handle_loss(Instant now, const Measurement& measurement);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
   bool has_recent_foreign_loss(Instant now) const;
@@ -77,13 +79,9 @@ class UplinkMeter {
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
   DataRate limit_ = kUnlimitedRate;
   bool has_common_loss_ = false;
-  // The loss that began the current limit, unless it followed a rise of the load, which points to the uplink.
-  std::optional<double> steady_load_loss_;
-  Instant first_cut_time_ = kLongAgo;  // Of the current limit.
   // In the current experiment.
   double max_loss_ = 0;
-  DataRate delivery_rate_;      // After the previous cut. 0 if that is unknown.
-  bool has_responded_ = false;  // Its cuts have halved the loss.
+  DataRate delivery_rate_;  // After the previous cut. 0 if that is unknown.
   int cut_count_ = 0;
   Instant cut_time_ = kLongAgo;
   // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that

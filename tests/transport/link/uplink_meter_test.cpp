@@ -22,8 +22,7 @@ class UplinkMeterTest : public testing::Test {
       sample_.links.clear();
       for (uint64_t index = 0; index < 40; ++index) {
         const double loss = index < lossy_link_count_ ? loss_ : other_loss_;
-        sample_.links.push_back(
-            {std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000, index < guaranteed_link_count_});
+        sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000});
       }
       for (uint64_t index = 0; index < unreported_link_count_; ++index) sample_.links.push_back({100 + index, 1000});
       sample_.lossy_review_count = loss_ > 0.04 ? sample_.lossy_review_count + 1 : 0;
@@ -34,12 +33,15 @@ class UplinkMeterTest : public testing::Test {
     }
   }
 
+  void run_until_limited() {
+    for (int step = 0; step < 10 && meter_.get_limit() == kUnlimitedRate; ++step) run_for(100ms);
+  }
+
   UplinkMeter meter_;
   UplinkSample sample_{.time = Instant{1h}, .demand = kDemand};
   DataRate uplink_rate_ = kUnlimitedRate;
   double random_loss_ = 0;
   size_t lossy_link_count_ = 40;
-  size_t guaranteed_link_count_ = 0;
   double other_loss_ = 0;               // Of the remaining links.
   uint64_t first_site_link_count_ = 1;  // Every other site has one.
   uint64_t unreported_link_count_ = 0;  // In addition to the 40.
@@ -112,7 +114,7 @@ TEST_F(UplinkMeterTest, FullUplinkIsFoundAfterSitesWereWeak) {
 
 TEST_F(UplinkMeterTest, ExperimentLastsUntilTheWorkersReportWithoutItsLimit) {
   random_loss_ = 0.2;
-  run_for(1s);
+  run_until_limited();
   ASSERT_LT(meter_.get_limit(), kUnlimitedRate);
   for (int step = 0; step < 30 && meter_.get_limit() < kUnlimitedRate; ++step) run_for(100ms);
   ASSERT_EQ(meter_.get_limit(), kUnlimitedRate);
@@ -144,7 +146,7 @@ TEST_F(UplinkMeterTest, LossWhoseThroughputFallsWithEachCutConfirmsNothing) {
 
 TEST_F(UplinkMeterTest, AnExperimentThatLosesItsSitesConfirmsNothing) {
   random_loss_ = 0.4;
-  run_for(1s);
+  run_until_limited();
   ASSERT_TRUE(meter_.is_experiment());
   first_site_link_count_ = 38;
   run_for(2s);
@@ -171,26 +173,7 @@ TEST_F(UplinkMeterTest, LossThatBeginsAtAFewSitesAndEndsDuringAnExperimentConfir
   EXPECT_EQ(meter_.get_confirmation_count(), 0);
 }
 
-TEST_F(UplinkMeterTest, LossThatReturnsOnlyAtTheServedSitesLiftsAConfirmedLimit) {
-  run_for(1s);
-  uplink_rate_ = kDemand * 0.6;
-  run_for(1s);
-  ASSERT_TRUE(meter_.is_confirmed());
-  uplink_rate_ = kUnlimitedRate;
-  sample_.demand = kDemand * 0.5;
-  random_loss_ = 0.35;
-  lossy_link_count_ = 18;
-  run_for(700ms);
-  EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
-  sample_.demand = kDemand;
-  lossy_link_count_ = 40;
-  min_limit_ = kUnlimitedRate;
-  run_for(10s);
-  EXPECT_EQ(min_limit_, kUnlimitedRate);
-}
-
 TEST_F(UplinkMeterTest, LossAtLessThanHalfOfTheServedSitesKeepsAConfirmedLimit) {
-  guaranteed_link_count_ = 40;
   run_for(1s);
   uplink_rate_ = kDemand * 0.6;
   run_for(1s);

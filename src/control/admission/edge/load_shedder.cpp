@@ -39,6 +39,8 @@ constexpr double kDisplaceableFraction = 0.1;
 void LoadShedder::set_typical_bitrate(DataRate bitrate) { prior_load_ = bitrate * kFeedCost; }
 
 void LoadShedder::add_subscription(const Key& key, FeedKey feed, DataRate bitrate) {
+  // One that fits the measured capacity displaces nobody.
+  if (!has_lag_ && served_load_ + bitrate <= capacity_) limit_ = std::max(limit_, served_load_ + bitrate + DataRate{1});
   const auto entry = subscriptions_.emplace(key, Subscription{feed, bitrate}).first;
   served_load_ += bitrate;
   ++served_counts_[feed];

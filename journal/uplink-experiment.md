@@ -1,0 +1,45 @@
+# Telling a full uplink from policed sites
+
+## Problem
+
+An edge that sees loss at most sites limits its rate, and takes the end of the loss as proof that its uplink was full. But an equal
+cut also ends the loss behind per-site policers. Six constants tried to notice that afterwards, from the loss that returns once shedding
+has begun. By then subscriptions had been suspended with a false `uplink_saturated`.
+
+## Method
+
+400 generated scenarios under `simulate`, with 24 to 60 subscriptions on two or three edges, delays of 1.5 to 4 s, and 72.3 million packets:
+160 with short uplinks, 160 with 50 to 100% of the sites policed, and 80 with short uplinks and 15 or 30% policed. They guided the choice,
+so they flatter it. Cells give the failed scenarios and the missed packets. The checker counts a needless suspension as missed.
+
+| Each row adds to those above it | Short uplinks | Policed | Both |
+|---|---|---|---|
+| Before | 23; 30,568 | 59; 23,000 | 41; 115,667 |
+| The experiment serves by rank, and the six constants go. Every link reports while there is loss. The floor of a measured uplink is 3/8 of the delay, not 1/2 | 28; 29,039 | 23; 8,905 | 36; 70,064 |
+| Only sites with current reports are evidence | 25; 30,818 | 21; 30,852 | 34; 78,222 |
+| Only packets sent after a cut count, so a step takes 300 ms, not 500 | 20; 21,199 | 32; 5,306 | 26; 39,779 |
+| Halved loss no longer confirms a limit | 25; 23,251 | 15; 6,939 | 29; 43,657 |
+| Growth accelerates above the measured rate | 24; 22,644 | 15; 4,131 | 25; 31,398 |
+| An experiment starves nobody into a suspension, and one without media confirms nothing | 24; 22,196 | 13; 4,008 | 25; 31,304 |
+| All links report only while most have loss, or the uplink is measured | 25; 25,629 | 16; 3,612 | 29; 28,792 |
+| A confirmation needs reports on half of the packets | 25; 25,371 | 12; 3,209 | 30; 29,129 |
+| And no more than ordinary loss at all sites that are not weak together | 26; 25,429 | 9; 2,751 | 32; 47,338 |
+
+On the first half of the scenarios, rank order alone took the policed failures from 31 to 10 of 80, and the short uplinks' from 10 to 14:
+the last subscriptions get nothing while the experiment lasts. The shorter steps win that back. So short uplinks alone are no better than before:
+`uplink-shortage` fails 5 of 36 fresh seeds in both versions.
+
+## What failed
+
+- Exact windows without the rule on evidence: 99 policed scenarios failed. Links that waited for their turn reported no loss, which confirmed the limit.
+- Estimating the rate from the best sites' loss: fewer suspensions, but twice the misses with both faults.
+- Giving up after one cut: 51 policed failures, because the next experiment began at once.
+- A floor of a quarter of the delay: probing loses up to 20% of the packets, and three repair rounds are then too few.
+- Letting paced links overdraw the uplink during an experiment: 9 policed failures, but up to 44,845 misses in `policed-sites-during-shortage`.
+
+## Not solved
+
+- With four workers, `most-sites-policed` still fails on every seed. Each worker's share of the limit is sent in bursts about 10 ms apart, and a paced
+  link seems not to reach its full rate between them.
+- A fault that ends during an experiment confirms it.
+- With a delay of 1.5 s, the experiment can outlast the slack.
