@@ -10,10 +10,11 @@ namespace feedrelay::lab {
 
 class SiteBudgets {
  public:
-  explicit SiteBudgets(const Plan& plan) : plan_(plan) {
+  // `has_own_threads` is as in SiteBudget.
+  SiteBudgets(const Plan& plan, bool has_own_threads) : plan_(plan) {
     for (const PlannedSubscription& subscription : plan.subscriptions) {
       if (subscription.stream != subscription.site)
-        sites_.try_emplace(subscription.site, std::make_shared<SiteBudget>());
+        sites_.try_emplace(subscription.site, std::make_shared<SiteBudget>(has_own_threads));
     }
   }
 

@@ -44,7 +44,7 @@ struct LoadSetup {
   std::vector<SocketAddress> local_addresses;                        // By subscription, with port 0.
   bool uses_gro = true;
   size_t descriptor_count = 0;  // That a thread may need, with those that it inherits.
-  SiteBudgets sites{links.plan};
+  SiteBudgets sites{links.plan, false};
 };
 
 }  // namespace feedrelay::lab

@@ -38,7 +38,7 @@ class World {
   std::mutex archive_checker_mutex;  // For calls from shards, apart from those for replayed packets.
   SimulatedCluster cluster;
   Processors processors{plan, cluster};
-  const SiteBudgets sites{plan};
+  const SiteBudgets sites{plan, true};
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
 

@@ -4,107 +4,110 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <deque>
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string_view>
 
-#include "transport/link/credit.h"
+#include "roles/subscriber/capacity_probe.h"
+#include "roles/subscriber/host_budget.h"
 
 namespace feedrelay {
 
 // The reason of a suspension by a SiteBudget.
 inline constexpr std::string_view kReceiverSaturated = "receiver_saturated";
 
-// While the site takes less than its feeds need, all of them fall behind alike. Only when one has little of the delay
-// left are the last ones suspended, so that the others fit. A site that is behind receives as much as it can, which
-// measures its capacity. Once it has caught up, it pulls suspended feeds on trial, and so falls behind again unless the
-// shortage has ended. The first feed is never suspended.
+// While the site takes less than its feeds need, it grants each feed the rate that brings all to the same slack, so
+// that they spend the delay together. At the floor, which is the time for their repairs, it grants the first feeds
+// what they need and the others the rest. Those are suspended once they run out of packets, and are pulled again when
+// the rate has room for them.
 //
 // The feeds may run on different threads, which must share a clock.
 class SiteBudget {
  public:
   // The state of one feed.
   struct Usage {
-    DataRate demand;    // Its actual rate, with headers. 0 while it needs nothing.
-    Duration lag{};     // The playing time of what its edge has for it, and could send if the site took it.
-    Duration margin{};  // Until the slot of its newest packet, or less if repairs take long.
+    DataRate demand;        // Its actual rate, with headers. 0 while it needs nothing.
+    Duration lag{};         // The playing time of what its edge has for it, and could send if the site took it.
+    Duration slack{};       // The playing time of what it holds.
+    Duration round_trip{};  // Without a queue.
     Duration queue_delay{};
     Duration common_queue_delay{};  // The shortest among its edge and the spare ones. 0 without a spare one.
-    double loss = 0;
-    uint64_t source = 0;  // Identifies its edge.
+    uint64_t source = 0;            // Identifies its edge.
+    bool is_stopped = false;        // Its delivery, by a suspension.
 
     bool is_late(Duration delay) const { return lag > delay / 16; }
   };
 
+  enum class Service : uint8_t {
+    kFull,
+    kPartial,  // It does not fit, and is suspended when it runs out of packets.
+    kNone,     // It is suspended now, and not pulled.
+  };
+
   struct Decision {
-    bool is_suspended = false;
+    Service service = Service::kFull;
+    DataRate rate = kUnlimitedRate;
+    Duration resume_slack = 1s;  // With which a suspended feed starts again.
     // The feed's lag is the site's fault, and not its edge's.
     bool keeps_source = false;
-    bool is_site_short = false;  // It has no room for duplicates.
-    RateRange rates;
+    bool is_site_short = false;
+    bool is_site_narrow = false;  // It has no room for duplicates.
   };
 
   class Member;
+
+  // Unless `has_own_threads`, the feeds share their threads with other sites, and their lateness is not this site's.
+  explicit SiteBudget(bool has_own_threads = true) : has_own_threads_(has_own_threads) {}
 
  private:
   struct Entry {
     size_t rank = 0;
     Usage usage;
+    // Both are averages. The second is its demand, or the granted rate if that is less.
     DataRate receive_rate;
+    DataRate expected_rate;
     Instant update_time = kLongAgo;
-    Instant limit_time = kLongAgo;  // When it last had a maximum rate.
-    Instant trial_end = kLongAgo;   // Until then, the feed is suspended again as soon as it proves not to fit.
+    bool has_slow_edge = false;  // Its lag and its loss then say nothing about the site.
     Decision decision;
   };
-  struct Sample {
-    Instant time;
-    uint64_t received_bytes = 0;
-  };
-  struct Summary {
-    absl::InlinedVector<Entry*, 16> served;  // Those with a demand.
-    absl::InlinedVector<Entry*, 16> suspended;
-    DataRate demand;
-    bool has_trial = false;
-    size_t late_count = 0;
-    DataRate late_demand;
-    Duration mean_margin{};  // Of the late feeds.
-    // The worst of the late feeds.
-    double loss = 0;
-    Duration margin{};
-    Duration queue_delay{};
-  };
+  using EntryList = absl::InlinedVector<Entry*, 16>;
   using Entries = std::span<Entry* const>;
 
   void review(Instant now, Duration delay);
-  Summary summarize_entries(Instant now, Duration delay);
-  void add_sample(Instant now, Duration delay);
-  DataRate get_rate_since(const Sample& start) const;
+  void measure_capacity(Instant now, Entries feeds, Duration round_trip, Duration delay);
+  void locate_bottleneck(Instant now, Entries feeds, Duration delay);
   bool is_short(Instant now, Duration delay) const { return now - shortage_time_ < delay; }
-  void locate_bottleneck(Instant now, const Summary& summary, Duration delay);
-  static void limit_rates(Instant now, Entries served, double capacity_share, Duration delay);
-  void handle_deficit(Instant now, const Summary& summary, DataRate capacity, Duration delay);
-  void resume_feeds(Instant now, const Summary& summary, DataRate capacity, Duration delay);
-  static void log_margins(const Summary& summary, DataRate capacity);
-  void restart_measurement(Instant now);
+  void divide_rate(Instant now, Entries feeds, Duration floor, Duration delay);
+  static void choose_services(Entries feeds, DataRate rate, DataRate capacity, Duration floor, Duration delay);
+  static void log_rates(Entries feeds, DataRate rate, DataRate capacity);
+  static DataRate sum_needs(Entries feeds, Duration slack, Duration delay);
+  static Duration find_common_slack(Entries feeds, DataRate rate, Duration delay);
 
+  const bool has_own_threads_;
   std::atomic<uint64_t> received_bytes_ = 0;
   std::mutex mutex_;
-  std::list<Entry> entries_;    // By rank.
-  std::deque<Sample> samples_;  // Since the last decision, or the last change of is_behind_.
-  bool is_behind_ = false;
+  std::list<Entry> entries_;  // By rank.
+  CapacityProbe capacity_;
+  HostBudget host_;
+  size_t pulled_count_ = 0;
+  uint64_t lost_bytes_ = 0;
+  uint64_t reviewed_bytes_ = 0;  // received_bytes_ at the last review.
+  Instant review_time_ = kLongAgo;
   Instant behind_start_;
   Instant behind_time_ = kLongAgo;
   Instant arrival_time_ = kLongAgo;
-  Instant shortage_time_ = kLongAgo;  // When the site itself was last known to be the bottleneck.
-  size_t trial_size_ = 1;             // How many feeds the next trial resumes, if it follows a success at once.
+  Instant shortage_time_ = kLongAgo;  // When the site's link was last known to be the bottleneck.
 };
 
-// One feed's membership, for the thread of that feed.
+// One feed's membership, for the thread of that feed. No call waits for another thread.
 class SiteBudget::Member {
  public:
+  // While the site is short, update needs to be called this often.
+  static constexpr Duration kUpdateInterval = 40ms;
+
   // A lower `rank` is served first.
   Member(std::shared_ptr<SiteBudget> site, size_t rank);
   ~Member();
@@ -116,7 +119,10 @@ class SiteBudget::Member {
     received_bytes_ += count;
     site_->received_bytes_.fetch_add(count, std::memory_order_relaxed);
   }
-  // Call it several times per failure timeout. It never waits for another thread, and then keeps the last decision.
+  void add_lost_bytes(uint64_t count) { lost_bytes_ += count; }
+  // The feed's thread runs `lateness` after its deadline.
+  void add_lateness(Instant now, Duration lateness);
+  // Call it at least twice per failure timeout.
   void update(Instant now, const Usage& usage, Duration delay);
   const Decision& get_decision() const { return decision_; }
 
@@ -124,7 +130,9 @@ class SiteBudget::Member {
   std::shared_ptr<SiteBudget> site_;
   std::list<Entry>::iterator entry_;
   Decision decision_;
-  size_t received_bytes_ = 0;  // Since the last update.
+  // Since the last update.
+  size_t received_bytes_ = 0;
+  uint64_t lost_bytes_ = 0;
 };
 
 }  // namespace feedrelay

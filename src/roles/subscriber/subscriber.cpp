@@ -43,6 +43,25 @@ constexpr Denial to_denial(Shortage shortage) {
                                          : Denial::kCpuSaturated;
 }
 
+// From `now` to the slot of the newest packet, less the playing time of the holes before it.
+Duration measure_held_time(Instant now, const Feed& feed) {
+  const Instant first_slot = std::max(now, feed.demand.first_slot);
+  const Epoch* epoch = feed.find_newest_epoch();
+  if (epoch == nullptr || epoch->get_ring().is_empty()) return first_slot - now;
+  const PacketRing& ring = epoch->get_ring();
+  const Packet* before = ring.find_last_before(epoch->get_timestamp(first_slot));
+  const SequenceRange range{ring.find_held(before != nullptr ? before->get_header().sequence + 1 : 0),
+                            ring.get_span().end};
+  if (range.is_empty()) return first_slot - now;
+  std::vector<SequenceRange> holes;
+  ring.collect_missing(range, SIZE_MAX, holes);
+  uint64_t held_count = range.get_size();
+  for (const SequenceRange hole : holes) held_count -= hole.get_size();
+  return first_slot - now +
+         scale_duration(epoch->get_slot(*ring.find(range.end - 1)) - first_slot,
+                        static_cast<double>(held_count) / static_cast<double>(range.get_size()));
+}
+
 }  // namespace
 
 class Subscriber::State final : public SubscriberHost {
@@ -77,13 +96,17 @@ class Subscriber::State final : public SubscriberHost {
       return kNever;
     }
     reporter_.note_lateness(now, now - planned_review_time_);
-    const Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
+    if (site_) site_->add_lateness(now, now - std::max(deadline_, poll_time_));
+    poll_time_ = now;
+    Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
+    // Waking up for packets that are discarded would take CPU time from the site's other feeds.
+    if (get_site_service() == SiteBudget::Service::kNone && suspension_.is_stopped()) release_deadline = kNever;
     if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_->poll(now);
     if (now >= review_time_) {
       review(now);
       endpoint_deadline_ = endpoint_->poll(now);
     }
-    return std::min({release_deadline, review_time_, endpoint_deadline_});
+    return deadline_ = std::min({release_deadline, review_time_, endpoint_deadline_});
   }
 
   const Feed& get_feed() const { return feed_; }
@@ -211,6 +234,7 @@ class Subscriber::State final : public SubscriberHost {
     size_t admission_path_index = 0;  // Of that message.
     int restart_count = 0;            // How often restart_link may still renew the pulls.
     Instant next_restart_time = kLongAgo;
+    uint64_t lost_bytes = 0;  // As the site was last told.
     bool was_healthy = true;
     bool was_overloaded = false;
     bool is_pulling = false;
@@ -345,7 +369,7 @@ class Subscriber::State final : public SubscriberHost {
     feed_.expire(now - kLateRepairTimeout);
     const bool is_paused = selector_->is_paused();
     const SiteBudget::Decision site = update_site(now);
-    scheduler_.set_share({.has_room = !site.is_site_short, .may_search = !is_paused});
+    scheduler_.set_share({.has_room = !site.is_site_narrow, .may_search = !is_paused});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
     const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
@@ -355,7 +379,7 @@ class Subscriber::State final : public SubscriberHost {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_throttled(is_paused);
       peer->link->set_receiver_limited(now, site.keeps_source);
-      peer->link->set_site_rates(site.rates);
+      peer->link->set_site_rate(site.rate);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);
       if (!is_paused) peer->restart_link(now);
       const bool is_peer_healthy = is_healthy(now, peer->id);
@@ -374,7 +398,8 @@ class Subscriber::State final : public SubscriberHost {
     if (acceptance_time_) report_delivery(now);
     const Instant selector_deadline = selector_->poll(now);
     std::erase_if(peers_, [](const auto& peer) { return peer->connection == nullptr; });
-    const Duration interval = is_paused ? get_failure_timeout(get_delay()) : scheduler_.get_update_interval();
+    Duration interval = is_paused ? get_failure_timeout(get_delay()) : scheduler_.get_update_interval();
+    if (site.is_site_short) interval = std::min(interval, SiteBudget::Member::kUpdateInterval);
     review_time_ = std::min(selector_deadline, acceptance_time_ ? align_deadline(now + interval, interval) : kNever);
     review_time_ = std::min({review_time_, suspension_deadline, stop_time_});
     for (const auto& peer : peers_) {
@@ -417,35 +442,37 @@ class Subscriber::State final : public SubscriberHost {
   SiteBudget::Decision update_site(Instant now) {
     if (!site_) return {};
     demand_meter_.update(feed_);
-    SiteBudget::Usage usage;
+    SiteBudget::Usage usage{.is_stopped = suspension_.is_stopped()};
     if (acceptance_time_ && !is_refused_ && selector_->get_suspension_reason().empty() && shortage_ == Shortage::kNone)
       usage.demand = demand_meter_.get_rate(feed_);
     std::optional<Duration> spare_queue_delay;
     for (const auto& peer : peers_) {
       if (!peer->link || !peer->link->is_confirmed()) continue;
+      // The count falls when reordered packets arrive.
+      const uint64_t lost_bytes = std::max(peer->link->get_lost_bytes(), peer->lost_bytes);
+      site_->add_lost_bytes(lost_bytes - std::exchange(peer->lost_bytes, lost_bytes));
       if (scheduler_.get_current_source() != &*peer->link) {
         spare_queue_delay = std::min(spare_queue_delay.value_or(1h), peer->link->get_inbound_queue_delay());
         continue;
       }
       usage.source = hash_text(peer->link->get_peer_name());
-      usage.loss = peer->link->get_loss();
       usage.queue_delay = peer->link->get_inbound_queue_delay();
+      usage.round_trip = peer->link->get_round_trip() - usage.queue_delay;
       // The backlog of an edge that is overloaded or cut off is not the site's.
       if (peer->link->get_condition() != LinkCondition::kOverloaded &&
           peer->link->get_input_time(now) - peer->link->get_last_heard_time() < get_delay() / 2)
         usage.lag = std::max(peer->link->get_lag(), usage.queue_delay);
     }
     usage.common_queue_delay = std::min(usage.queue_delay, spare_queue_delay.value_or(0s));
-    Instant newest_slot = feed_.demand.first_slot;
-    if (const Epoch* epoch = feed_.find_newest_epoch(); epoch != nullptr && !epoch->get_ring().is_empty())
-      newest_slot =
-          std::max(newest_slot, epoch->get_slot(*epoch->get_ring().find(epoch->get_ring().get_span().end - 1)));
-    usage.margin = std::min(newest_slot - now, get_margin(now) + get_delay() / 8);
+    usage.slack = get_margin(now) + get_delay() / 8;
+    if (site_->get_decision().is_site_short) usage.slack = std::min(usage.slack, measure_held_time(now, feed_));
     site_->update(now, usage, get_delay());
     return site_->get_decision();
   }
 
-  bool is_suspended_by_site() const { return site_ && site_->get_decision().is_suspended; }
+  SiteBudget::Service get_site_service() const {
+    return site_ ? site_->get_decision().service : SiteBudget::Service::kFull;
+  }
 
   Duration get_join_margin() const { return std::min(kJoinMargin, get_delay() + kRouteSetupTime); }
 
@@ -460,17 +487,23 @@ class Subscriber::State final : public SubscriberHost {
   // Returns the next deadline.
   Instant update_suspension(Instant now) {
     const Shortage shortage = get_upstream_shortage(now);
-    std::string_view reason = is_suspended_by_site() ? kReceiverSaturated : selector_->get_suspension_reason();
-    if (!reason.empty() || shortage != Shortage::kNone) is_feed_shed_ = reason.empty();
+    const bool is_shed_by_site = get_site_service() != SiteBudget::Service::kFull;
+    std::string_view reason = is_shed_by_site ? kReceiverSaturated : selector_->get_suspension_reason();
+    if (!reason.empty() || shortage != Shortage::kNone) {
+      is_feed_shed_ = reason.empty();
+      was_shed_by_site_ = is_shed_by_site;
+    }
     if (reason.empty()) reason = get_reason_name(to_denial(shortage));
     if (reason.empty()) {
       // A feed that was shed is pulled throughout, and its packets have arrived when its reason ends.
-      suspension_.end(is_feed_shed_ ? now : now + get_join_margin(),
+      const Duration margin = was_shed_by_site_ ? site_->get_decision().resume_slack : get_join_margin();
+      suspension_.end(is_feed_shed_ ? now : now + margin,
                       feed_.get_first_missing_slot(now) - now > feed_.get_arrival_margin() * 2 / 3);
       return kNever;
     }
     suspension_.begin(reason);
-    return suspension_.poll(now, feed_.get_first_missing_slot(now));
+    return suspension_.poll(now,
+                            get_site_service() == SiteBudget::Service::kNone ? now : feed_.get_first_missing_slot(now));
   }
 
   // An overloaded edge asks as many subscribers to move as it must, and their next edge accepts only those that fit. A
@@ -523,7 +556,7 @@ class Subscriber::State final : public SubscriberHost {
 
     if (!acceptance_time_) acceptance_time_ = now;
     feed_.demand.first_slot = std::max(*acceptance_time_ + get_join_margin(), suspension_.get_first_slot());
-    if ((suspension_.is_active() && !is_feed_shed_) || is_suspended_by_site()) {
+    if (suspension_.is_active() && !is_feed_shed_) {
       scheduler_.stop(now);
     } else {
       scheduler_.update(now, candidates_, is_late || awaits_load_shedding(now));
@@ -561,6 +594,8 @@ class Subscriber::State final : public SubscriberHost {
   std::optional<Instant> acceptance_time_;
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
+  Instant poll_time_ = kLongAgo;
+  Instant deadline_ = kNever;  // As the last poll has returned it.
   Instant expiry_check_time_ = kLongAgo;
   Instant stop_time_ = kNever;
   Instant delivery_time_;  // Of the last call of report_delivery.
@@ -568,7 +603,8 @@ class Subscriber::State final : public SubscriberHost {
   uint64_t invalid_message_count_ = 0;
   bool has_reachable_edge_ = true;  // At delivery_time_.
   Shortage shortage_ = Shortage::kNone;
-  bool is_feed_shed_ = false;  // The last reason for a suspension was shortage_, and not the edge's own.
+  bool is_feed_shed_ = false;      // The last reason for a suspension was shortage_, and not the edge's own.
+  bool was_shed_by_site_ = false;  // It was kReceiverSaturated.
   bool keeps_source_ = false;
   bool is_closed_ = false;
   bool is_refused_ = false;  // The final report is sent, so nothing more may be released.

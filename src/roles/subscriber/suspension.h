@@ -29,6 +29,8 @@ class Suspension final : public ReleaseListener {
   // An edge serves it, and owes it the packets from `first_slot` on. Call it repeatedly: until `has_margin`, a gap is
   // still the consequence of the suspension.
   void end(Instant first_slot, bool has_margin);
+  // From on_suspended to on_resumed.
+  bool is_stopped() const { return is_stopped_; }
   // True from the stop of delivery to end. The subscriber then requests no packets.
   bool is_active() const { return is_stopped_ && has_begun(); }
   // Packets with earlier slots would not be released.
@@ -60,7 +62,7 @@ class Suspension final : public ReleaseListener {
   SuspensionListener& listener_;
   Instant resume_slot_ = kLongAgo;
   Instant next_resume_slot_ = kLongAgo;  // Should delivery stop now.
-  bool is_stopped_ = false;              // From on_suspended to on_resumed.
+  bool is_stopped_ = false;
   bool is_catching_up_ = false;
   bool has_released_ = false;
   bool has_signal_ = true;  // As last reported.

@@ -20,6 +20,13 @@ constexpr int kMemoryFactor = 5;
 // Each batch costs the sender as much as 20 packets do.
 constexpr Duration kMinBatchDuration = 15ms;
 
+double get_min_batch_bytes(DataRate rate) { return kMaxMediaBytes + rate.get_bytes(kMinBatchDuration); }
+
+double get_credit_balance(const Credit& credit, Instant time, uint64_t sent_bytes) {
+  return static_cast<double>(credit.bytes) - static_cast<double>(sent_bytes) +
+         credit.rate.get_bytes(time - credit.start_time);
+}
+
 }  // namespace
 
 void CreditIssuer::measure_path(Instant now, const LinkProgress& progress, const Context& context) {
@@ -66,41 +73,41 @@ void CreditIssuer::receive_progress(Instant now, const LinkProgress& progress, c
   measure_path(now, progress, context);
   if (probe_) continue_probe(now, progress, context);
   const Duration own_delay = context.queue_delay - foreign_delay_;
-  if (!probe_ && (is_probe_due || (has_media && own_delay > kEntryFactor * target)))
+  // A site would take a longer route for its own queue.
+  const int entry_factor = context.site_rate < kUnlimitedRate && !is_draining_ ? 1 : kEntryFactor;
+  if (!probe_ && (is_probe_due || (has_media && own_delay > entry_factor * target)))
     probe_ = {now, context.queue_delay};
   const bool is_recurrence = has_media && now - queue_time_ < context.delay && own_delay > 2 * target;
   if (!probe_ && (is_recurrence || (is_draining_ && own_delay > target / 2))) queue_time_ = now;
   if (context.demand == DataRate{}) probe_.reset();
   is_draining_ = context.demand > DataRate{} && (probe_ || now - queue_time_ <= kMemoryFactor * target);
 
-  credit_.reset();
-  if (context.site_rates.maximum < kUnlimitedRate)
-    credit_ = {progress.sent_bytes, progress.send_time, context.site_rates.maximum};
-  if (!is_draining_) return;
-  if (context.site_rates.minimum > DataRate{}) {
-    credit_ = {progress.sent_bytes, progress.send_time, context.site_rates.minimum};
-    return;
+  const std::optional<Credit> previous = std::exchange(credit_, std::nullopt);
+  if (context.site_rate < kUnlimitedRate) {
+    // A sender keeps what is not yet worth a batch, and would otherwise lose that with each report.
+    const double unspent_bytes = previous ? get_credit_balance(*previous, progress.send_time, progress.sent_bytes) : 0;
+    const double kept_bytes = std::clamp(unspent_bytes, 0.0, 2 * get_min_batch_bytes(context.site_rate));
+    credit_ = {progress.sent_bytes + static_cast<uint64_t>(kept_bytes),
+               progress.send_time + std::max<Duration>(own_delay - (probe_ ? 0s : target), 0s), context.site_rate};
   }
+  if (credit_ || !is_draining_) return;
   const double urgency = 0.5 / std::max(1 - to_seconds(context.lag) / to_seconds(context.delay), 0.2);
   const DataRate share = std::clamp(drain_rate_ * 2, context.demand * 0.25, context.demand);
-  const double allowance_bytes =
-      probe_ || context.site_rates.maximum < drain_rate_ ? 0 : share.get_bytes(target) * urgency;
+  const double allowance_bytes = probe_ ? 0 : share.get_bytes(target) * urgency;
   credit_ = {.bytes = progress.sent_bytes + static_cast<uint64_t>(allowance_bytes),
              .start_time = progress.send_time + own_delay,
-             .rate = std::min(drain_rate_, context.site_rates.maximum)};
+             .rate = drain_rate_};
   spdlog::trace("a queue delay of {:.0f} ms, {:.0f} ms of it foreign, limits the credit to {:.1f} Mbit/s",
                 to_milliseconds(context.queue_delay), to_milliseconds(foreign_delay_), drain_rate_.to_mbps());
 }
 
 double CreditAccount::get_balance(Instant now, uint64_t sent_bytes) const {
   if (!is_limited(now)) return std::numeric_limits<double>::infinity();
-  return static_cast<double>(credit_.bytes) - static_cast<double>(sent_bytes) +
-         credit_.rate.get_bytes(now - credit_.start_time);
+  return get_credit_balance(credit_, now, sent_bytes);
 }
 
 Instant CreditAccount::get_ready_time(Instant now, uint64_t sent_bytes) const {
-  const double missing_bytes =
-      kMaxMediaBytes + credit_.rate.get_bytes(kMinBatchDuration) - get_balance(now, sent_bytes);
+  const double missing_bytes = get_min_batch_bytes(credit_.rate) - get_balance(now, sent_bytes);
   if (missing_bytes <= 0) return now;
   // The peer chooses the rate, which may be 0.
   if (missing_bytes >= credit_.rate.get_bytes(expiry_ - now)) return expiry_;

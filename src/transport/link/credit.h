@@ -12,12 +12,6 @@ namespace feedrelay {
 // A batch is sized before its packets are known.
 inline constexpr double kMaxMediaBytes = kMaxPayloadBytes + kMediaOverheadBytes;
 
-// What a receiver's site grants one of its feeds.
-struct RateRange {
-  DataRate minimum;  // Even behind a queue, which the other feeds then drain.
-  DataRate maximum = kUnlimitedRate;
-};
-
 // The receiver's side. Its times are those at which it reads a message, so a queue in its own socket counts too.
 //
 // A path without a long queue has unlimited credit. Behind one, the credit is what the receiver has consumed or knows
@@ -29,16 +23,18 @@ struct RateRange {
 class CreditIssuer {
  public:
   struct Context {
-    Duration queue_delay;  // Of the message, above the path's shortest transit.
-    Duration delay;        // Of the network.
-    DataRate demand;       // Of the link.
-    Duration lag;          // Of its feeds behind the sender.
-    RateRange site_rates;
+    Duration queue_delay;                 // Of the message, above the path's shortest transit.
+    Duration delay;                       // Of the network.
+    DataRate demand;                      // Of the link.
+    Duration lag;                         // Of its feeds behind the sender.
+    DataRate site_rate = kUnlimitedRate;  // Any other replaces the limit, because the site drains the queue itself.
   };
 
   void receive_progress(Instant now, const LinkProgress& progress, const Context& context);
   // The part of the queue delay that is a longer route, or has stood for a whole period without a limit.
   Duration get_usual_delay() const { return std::max(foreign_delay_, earlier_min_delays_[0]); }
+  // As of the last progress message.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
   // For the next report. nullopt is unlimited.
   const std::optional<Credit>& get_credit() const { return credit_; }
 
@@ -76,6 +72,8 @@ class CreditAccount {
     expiry_ = credit ? expiry : kLongAgo;
   }
   bool is_limited(Instant now) const { return now < expiry_; }
+  // 0 without a limit.
+  DataRate get_rate(Instant now) const { return is_limited(now) ? credit_.rate : DataRate{}; }
   // What may leave at `now`, after `sent_bytes`. Negative if the credit was lowered, and infinite without a limit.
   double get_balance(Instant now, uint64_t sent_bytes) const;
   // From when on the balance is worth a batch.

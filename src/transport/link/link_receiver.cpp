@@ -406,7 +406,7 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
 void LinkReceiver::issue_credit(Instant now, InboundPath& path, const LinkProgress& progress) {
   const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_ ? network_->get_receive_wait() : 0s;
   const Duration queue_delay = std::max<Duration>(path.queue_delay - relay_wait, 0s);
-  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), site_rates_});
+  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), site_rate_});
 }
 
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {
@@ -515,10 +515,13 @@ std::optional<FeedRequest> LinkReceiver::apply_progress(Instant now, const FeedP
   return request;
 }
 
-double LinkReceiver::get_loss() const {
-  double loss = 1;
-  for (const InboundPath& path : paths_) loss = std::min(loss, path.status.loss_fraction);
-  return loss;
+uint64_t LinkReceiver::get_lost_bytes() const {
+  uint64_t lost_bytes = 0;
+  for (const InboundPath& path : paths_) {
+    const uint64_t sent_bytes = path.credit_issuer.get_sent_bytes();
+    lost_bytes += sent_bytes - std::min(sent_bytes, path.echoed_counts.received_bytes);
+  }
+  return lost_bytes;
 }
 
 Duration LinkReceiver::get_inbound_queue_delay() const {

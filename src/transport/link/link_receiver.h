@@ -47,7 +47,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // their loss then do not count against the link.
   void set_receiver_limited(Instant now, bool is_limited);
   // Limits the credit of each path.
-  void set_site_rates(RateRange rates) { site_rates_ = rates; }
+  void set_site_rate(DataRate rate) { site_rate_ = rate; }
   // How many pulls have begun, changed or ended since the last call.
   size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
 
@@ -93,8 +93,9 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
   // The longest time by which a live pull is behind what the upstream holds.
   Duration get_lag() const;
-  // As the upstream has measured it, on the path where it is lowest.
-  double get_loss() const;
+  Duration get_round_trip() const { return round_trip_; }
+  // The media that the upstream has sent on this connection, and that has not arrived.
+  uint64_t get_lost_bytes() const;
   // Towards this end, on the path where it is shortest. A longer route does not count.
   Duration get_inbound_queue_delay() const;
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
@@ -184,7 +185,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Duration active_time_{};
   uint64_t media_bytes_ = 0;
   DataRate demand_;  // Of the live pulls.
-  RateRange site_rates_;
+  DataRate site_rate_ = kUnlimitedRate;
   Instant narrow_time_ = kLongAgo;
   Instant overload_time_ = kLongAgo;  // When the upstream last reported kOverloaded.
   Instant delivery_failure_time_ = kLongAgo;

@@ -77,6 +77,7 @@ class Path {
   // See CreditAccount.
   double get_credit_bytes(Instant now) const { return credit_.get_balance(now, media_bytes_); }
   bool has_limited_credit(Instant now) const { return credit_.is_limited(now); }
+  DataRate get_credit_rate(Instant now) const { return credit_.get_rate(now); }
   Instant get_credit_time(Instant now) const { return credit_.get_ready_time(now, media_bytes_); }
   // True while it loses more than a healthy path can, and has a queue.
   bool is_overflowing() const;

@@ -58,6 +58,9 @@ void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy
     path.update_state(now, load, damps ? std::optional(1 + random_.draw_fraction() / 4) : std::nullopt);
   rank_paths(load);
   assign_rates(load, policy.bonding);
+  // A receiver that limits a path measures it better than this end does.
+  for (const uint8_t index : ranking_)
+    rates_[index] = std::max(rates_[index], std::min(paths_[index].get_credit_rate(now), get_rate_limit(index)));
   // A busy edge returns to a paced link milliseconds late, and would otherwise send only a fraction of its rate.
   // Between relays, a rate limit means a full path, where the losses of such a burst would cost more.
   max_lateness_ = policy.is_last_hop ? get_batch_timeout(load.slack) / 2 : 0ms;

@@ -43,7 +43,7 @@ class CreditTest : public testing::Test {
 
  private:
   void receive_progress(const LinkProgress& progress) {
-    issuer_.receive_progress(now_, progress, {now_ - progress.send_time, kDelay, kDemand, 0s, {.maximum = max_rate}});
+    issuer_.receive_progress(now_, progress, {now_ - progress.send_time, kDelay, kDemand, 0s, max_rate});
     if (are_reports_cut) return;
     account_.set_credit(issuer_.get_credit(), now_ + kDelay / 4);
     echo_ = Echo{now_, now_};
