@@ -8,9 +8,16 @@
 namespace feedrelay {
 namespace {
 
-// Further requests are ignored, and their callers repeat them every 250 ms.
-constexpr size_t kMaxLoginCount = 256;
-constexpr size_t kMaxLoginsPerAddress = 64;
+// A join costs the worker about 2 ms. Without a limit, a surge of joins would make it look saturated, and the retries of
+// the refused callers would keep it so. Further requests are ignored, and their callers repeat them every 250 ms.
+constexpr DataRate kJoinRate{100};
+constexpr double kJoinBurst = 24;
+constexpr size_t kMaxLoginCount = 64;
+constexpr size_t kMaxLoginsPerAddress = 8;
+// A caller that has waited this long is told why, before it gives up.
+constexpr Duration kMaxRequestAge = 2s;
+// After admission has refused a caller for lack of CPU time, none is admitted for this long.
+constexpr Duration kSaturationPause = 250ms;
 constexpr Duration kRefusalLogInterval = 1s;
 
 // An IPv6 host has a whole /64.
@@ -63,7 +70,7 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
     const std::optional<SrtPacket> packet = SrtPacket::parse(datagram);
     if (packet && packet->destination_id == 0 && packet->has_type(SrtControl::kHandshake)) {
       if (std::optional<SrtRequest> request = listener_.receive(now, route, *packet))
-        handle_request(now, std::move(*request));
+        handle_request(now, std::move(*request), packet->timestamp * 1us);
     } else if (packet && packet->type_word == SrtGroupBoard::kMessageType) {
       groups_.receive_state(now - caller_network_.get_receive_wait(), packet->body);
     } else if (SrtSession* session = packet ? find_session(packet->destination_id) : nullptr;
@@ -106,7 +113,7 @@ SrtServerStatus SrtServer::get_status() const {
   return status;
 }
 
-void SrtServer::handle_request(Instant now, SrtRequest request) {
+void SrtServer::handle_request(Instant now, SrtRequest request, Duration age) {
   const CallerKey key{request.route.remote, request.handshake.socket_id};
   if (const auto known = socket_ids_.find(key); known != socket_ids_.end()) {
     if (SrtSession* session = find_session(known->second)) session->repeat_acceptance(now);
@@ -114,10 +121,14 @@ void SrtServer::handle_request(Instant now, SrtRequest request) {
   }
   const tl::expected<SrtLogin, SrtRefusal> login = parse_login(request.handshake);
   if (!login) return refuse_request(now, request, login.error());
-  if (login_count_ >= kMaxLoginCount || login_counts_[get_host_prefix(key.first)] >= kMaxLoginsPerAddress) {
+  join_budget_.refill(now, kJoinRate, kJoinBurst);
+  if (join_budget_.get_balance() < 1 || now < pause_end_ || login_count_ >= kMaxLoginCount ||
+      login_counts_[get_host_prefix(key.first)] >= kMaxLoginsPerAddress) {
+    if (age >= kMaxRequestAge) return refuse_request(now, request, {SrtRejection::kOverload, "cpu_saturated"});
     ++status_.ignored_datagrams;
     return;
   }
+  join_budget_.consume(1);
   ++login_count_;
   ++login_counts_[get_host_prefix(key.first)];
   socket_ids_[key] = 0;
@@ -131,6 +142,7 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
   socket_ids_.erase(key);
   --login_count_;
   if (--login_counts_[get_host_prefix(key.first)] == 0) login_counts_.erase(get_host_prefix(key.first));
+  if (!result) join_budget_.consume(-1);
   if (!result) return refuse_request(now, request, result.error());
   if (request.get_latency() >= config_->delay) {
     spdlog::warn("refused SRT caller {} of {}: its latency of {} ms is not below the network's delay of {} ms",
@@ -197,7 +209,7 @@ Instant SrtServer::poll_sessions(Instant now) {
   std::erase_if(sessions_, [&](const std::unique_ptr<SrtSession>& session) {
     if (now >= session->get_deadline() && !session->is_closed()) session->poll(now);
     if (session->is_closed()) {
-      record_end(*session);
+      record_end(now, *session);
     } else {
       deadline = std::min(deadline, session->get_deadline());
     }
@@ -206,7 +218,7 @@ Instant SrtServer::poll_sessions(Instant now) {
   return deadline;
 }
 
-void SrtServer::record_end(const SrtSession& session) {
+void SrtServer::record_end(Instant now, const SrtSession& session) {
   const SrtRequest& request = session.get_request();
   sessions_by_id_.erase(socket_ids_.extract({request.route.remote, request.handshake.socket_id}).mapped());
   const SrtSender* sender = session.get_sender();
@@ -215,6 +227,7 @@ void SrtServer::record_end(const SrtSession& session) {
     status_.add_counters(sender->get_counters());
   } else {
     ++status_.refusals[session.get_close_reason()];
+    if (session.get_close_reason() == "cpu_saturated") pause_end_ = now + kSaturationPause;
   }
   spdlog::info("{} SRT caller {} of {} for feed {}: {}", sender != nullptr ? "disconnected" : "refused",
                request.route.remote.to_string(), session.get_holder(), session.get_feed(), session.get_close_reason());

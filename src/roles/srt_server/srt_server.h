@@ -54,13 +54,13 @@ class SrtServer final : public Node {
   // A caller's address and socket ID.
   using CallerKey = std::pair<SocketAddress, uint32_t>;
 
-  void handle_request(Instant now, SrtRequest request);
+  void handle_request(Instant now, SrtRequest request, Duration age);
   void finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result);
   std::unique_ptr<SrtGroupMember> create_group_member(Instant now, const SrtSessionOptions& session);
   void refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal);
   SrtSession* find_session(uint32_t socket_id) const;
   Instant poll_sessions(Instant now);
-  void record_end(const SrtSession& session);
+  void record_end(Instant now, const SrtSession& session);
 
   const Environment environment_;
   Network& caller_network_;
@@ -75,6 +75,8 @@ class SrtServer final : public Node {
   std::map<CallerKey, uint32_t> socket_ids_;                // 0 during the login.
   std::map<std::array<uint8_t, 16>, size_t> login_counts_;  // By IP address.
   size_t login_count_ = 0;
+  TokenBucket join_budget_;
+  Instant pause_end_ = kLongAgo;
   std::vector<std::unique_ptr<SrtSession>> sessions_;  // Those of one feed are adjacent, and so share the CPU's cache.
   absl::flat_hash_map<uint32_t, SrtSession*> sessions_by_id_;
   std::map<std::string, std::weak_ptr<PlaintextCache>> plaintexts_;  // By feed.
