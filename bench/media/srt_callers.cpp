@@ -40,7 +40,8 @@ class Caller {
         network_(UdpNetwork::open({SocketAddress::from_ipv4(0x7f000001, 0)}).value()),
         keys_(keys),
         handshake_(std::in_place, read_monotonic_clock(), create_call(), *network_),
-        watcher_(loop, get_socket().get_descriptor(), [this](Instant) { get_socket().receive(std::bind_front(&Caller::receive, this), 1024, &state_); }),
+        watcher_(loop, get_socket().get_descriptor(),
+                 [this](Instant) { get_socket().receive(std::bind_front(&Caller::receive, this), 1024, &state_); }),
         checker_(options.schedule) {
     const int uses_gro = options.uses_gro ? 1 : 0;
     setsockopt(get_socket().get_descriptor(), SOL_UDP, UDP_GRO, &uses_gro, sizeof uses_gro);
@@ -64,7 +65,8 @@ class Caller {
       send_control(SrtControl::kAck, ++ack_count_, {get_ack_sequence(), 1000, 500, 8192, 0, 0, 0});
     if (poll_count_ % 2 != 0 || losses_.empty()) return;
     std::vector<uint32_t> words;
-    for (auto loss = losses_.begin(); loss != losses_.end() && words.size() < kMaxReportedLosses; ++loss) words.push_back(loss->first);
+    for (auto loss = losses_.begin(); loss != losses_.end() && words.size() < kMaxReportedLosses; ++loss)
+      words.push_back(loss->first);
     send_control(SrtControl::kLossReport, 0, words);
   }
 
@@ -76,7 +78,8 @@ class Caller {
 
   // The sequence numbers start at 0, and no benchmark lasts until they wrap.
   SrtCallerOptions create_call() {
-    return {route_, static_cast<uint32_t>(1 + random_.draw_index(SrtGroup::kIdFlag - 1)), 0, options_.stream_id, 120ms, keys_};
+    return {route_, static_cast<uint32_t>(1 + random_.draw_index(SrtGroup::kIdFlag - 1)), 0, options_.stream_id, 120ms,
+            keys_};
   }
 
   void install_keys(const SrtKeys& keys) {
@@ -97,7 +100,8 @@ class Caller {
       if (!terms_) {
         receive_handshake(now, packet);
       } else if (packet.has_type(SrtControl::kKeyRequest)) {
-        SrtPacket{static_cast<uint32_t>(SrtControl::kKeyResponse), 0, 0, peer_socket_id_, packet.body}.send(*network_, route_);
+        SrtPacket{static_cast<uint32_t>(SrtControl::kKeyResponse), 0, 0, peer_socket_id_, packet.body}.send(*network_,
+                                                                                                            route_);
         // The probes of the round trip have the even key, which then stays unused for longer than any benchmark.
         if ((packet.body[3] & 2) != 0) install_keys(SrtKeys::unwrap(packet.body, options_.passphrase).value());
       } else if (packet.type_word <= kSrtSequenceMask && random_.draw_fraction() * 100 >= options_.loss_percent) {
@@ -163,11 +167,22 @@ void run_callers(const Options& options) {
   std::list<Caller> callers;
   // Each caller has a timer of its own, so that their feedback is spread as that of real ones is.
   std::list<Timer> timers;
-  const Timer join_timer(loop, [&](Instant now) {
-    Caller& caller = callers.emplace_back(loop, options, address, keys);
-    timers.emplace_back(loop, [&caller](Instant later) { caller.poll(later); return later + kAckInterval; }, now);
-    return std::ssize(callers) == options.count ? kNever : start_time + from_seconds(options.join_s) * std::ssize(callers) / options.count;
-  }, start_time);
+  const Timer join_timer(
+      loop,
+      [&](Instant now) {
+        Caller& caller = callers.emplace_back(loop, options, address, keys);
+        timers.emplace_back(
+            loop,
+            [&caller](Instant later) {
+              caller.poll(later);
+              return later + kAckInterval;
+            },
+            now);
+        return std::ssize(callers) == options.count
+                   ? kNever
+                   : start_time + from_seconds(options.join_s) * std::ssize(callers) / options.count;
+      },
+      start_time);
   loop.run();
   for (Caller& caller : callers) caller.print_report();
 }
@@ -184,7 +199,8 @@ int main(int argument_count, char** arguments) {
   program.add_option("--count", options.count)->check(CLI::PositiveNumber)->capture_default_str();
   program.add_option("--join", options.join_s, "Seconds over which the callers start")->capture_default_str();
   program.add_option("--loss", options.loss_percent, "Percent of the data packets")->capture_default_str();
-  program.add_flag("--gro", options.uses_gro, "Receive batches, unlike libsrt, so that the sender's core does not segment them");
+  program.add_flag("--gro", options.uses_gro,
+                   "Receive batches, unlike libsrt, so that the sender's core does not segment them");
   options.schedule.add_options(program);
   CLI11_PARSE(program, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("callers"));

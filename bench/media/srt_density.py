@@ -38,7 +38,9 @@ class SrtRun(Run):
         text = self.config.read_text().replace("127.0.0.1", HOST).replace("bitrate_mbps = 35", f"bitrate_mbps = {mbps}")
         text = re.sub(r'\[\[nodes\]\]\nname = "(edge-2|archive-\w+)"\n(.+\n)+', "", text)
         self.srt_address = allocate_address()
-        self.config.write_text(text.replace('"edge-1"\n', f'"edge-1"\nworkers = 1\nsrt_address = "{self.srt_address}"\n'))
+        self.config.write_text(
+            text.replace('"edge-1"\n', f'"edge-1"\nworkers = 1\nsrt_address = "{self.srt_address}"\n')
+        )
         for name in ["ingest-1", "gateway-east", "gateway-west", "edge-1"]:
             self.edge = self.start_feedrelay("relay", "--config", self.config, "--node", name)
         self.input_url = f"udp://{allocate_address()}"

@@ -1,6 +1,7 @@
 """Unmodified SRT decoders call the edges, and are ordinary subscriptions."""
 
 import contextlib
+import json
 import re
 import signal
 import subprocess
@@ -25,6 +26,7 @@ from media_tools import (
     split_bytes,
 )
 from srt_network import (
+    SRT_PORTS,
     ImpairedLink,
     enable_srt,
     get_address,
@@ -202,6 +204,64 @@ def test_a_revocation_and_a_draining_edge_disconnect_only_their_callers(network,
     find_run(kept.datagrams, sent.datagrams)
     assert read_client_totals(network, "kept")["gap_packets"] == 0
     assert read_client_totals(network, "stalled")["gap_packets"] > 0
+
+
+def read_output_states(network, edge):
+    return [output["state"] for output in read_srt_status(network, edge).get("outputs", [])]
+
+
+def test_the_network_calls_listeners_and_the_other_edge_takes_over(network, clip):
+    enable_srt(network)
+    network.start_nodes()
+    grant_urls(network, "holder")
+    ports = [find_free_port(), find_free_port()]
+    secrets = ["&passphrase=listener-secret&pbkeylen=32", ""]
+    with play_clip(network, clip) as sent, UdpRecorder() as first, UdpRecorder() as second, UdpRecorder() as resumed:
+        urls = [f"srt://127.0.0.1:{port}?mode=listener{secret}" for port, secret in zip(ports, secrets)]
+        start_decoder(network, "first", "ffmpeg", urls[0], first.port)
+        start_decoder(network, "second", "srt-live-transmit", urls[1], second.port)
+        with open(network.config_path, "a") as config:
+            called_urls = json.dumps([url.replace("listener", "caller", 1) for url in urls])
+            config.write(f'\n[[outputs]]\nclient = "holder"\nfeed = "feed-0"\nurls = {called_urls}\n')
+        for edge in SRT_PORTS:
+            network.processes[edge].send_signal(signal.SIGHUP)
+        wait_for_datagrams([first, second], 200)
+        states = {edge: read_output_states(network, edge) for edge in SRT_PORTS}
+        assert [sorted(pair) for pair in zip(*states.values())] == [["connected", "standby"]] * 2
+
+        # Like these two, a listener may take only one connection in its life.
+        for name in ["first", "second"]:
+            network.processes[name].send_signal(signal.SIGSTOP)
+        failed_edge, other_edge = sorted(states, key=lambda edge: states[edge].count("standby"))
+        network.stop_process(failed_edge, signal.SIGKILL)
+        network.stop_process("first", signal.SIGKILL)
+        decoder = start_decoder(network, "first", "ffmpeg", urls[0], resumed.port)
+        wait_for_datagrams([resumed], 100)
+        run_feedrelay("revoke", "--config", network.config_path, "holder")
+        decoder.wait(timeout=4)
+        wait_until(lambda: not read_output_states(network, other_edge), "the edge has stopped calling")
+
+    assert "listener-secret" not in network.read_log(other_edge)
+    for recorder in [first, second, resumed]:
+        start = find_run(recorder.datagrams, sent.datagrams)
+        assert_on_time(sent.times[start:], recorder.times)
+
+
+@pytest.mark.parametrize(
+    "url, expected_error",
+    [
+        ("srt://decoder.invalid:9000", "expected srt://IP:PORT"),
+        ("udp://127.0.0.1:9000", "expected srt://IP:PORT"),
+        ("srt://127.0.0.1:9000?mode=listener", "must be caller"),
+        ("srt://127.0.0.1:9000?passphrase=short", "10 to 79 characters"),
+        ("srt://127.0.0.1:9000?latency=2500", "not below delay_ms"),
+    ],
+)
+def test_check_names_the_fault_of_an_output(network, url, expected_error):
+    enable_srt(network)
+    with open(network.config_path, "a") as config:
+        config.write(f'\n[[outputs]]\nclient = "holder"\nfeed = "feed-0"\nurls = ["{url}"]\n')
+    assert expected_error in run_feedrelay("check", "--config", network.config_path, expected_status=2).stderr
 
 
 def test_grant_needs_an_edge_with_an_srt_address(network):

@@ -5,15 +5,6 @@
 #include "platform/host_environment.h"
 
 namespace feedrelay {
-namespace {
-
-std::vector<UdpSocket> to_vector(UdpSocket socket) {
-  std::vector<UdpSocket> sockets;
-  sockets.push_back(std::move(socket));
-  return sockets;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<SrtService>> SrtService::open(const NodeConfig& node,
                                                      const std::shared_ptr<const NetworkConfig>& config,
@@ -22,9 +13,17 @@ Result<std::unique_ptr<SrtService>> SrtService::open(const NodeConfig& node,
       UdpSocket::open_group(node.get_srt_listen_address(), workers.get_size(), {.steers_by_address = true});
   if (!sockets) return tl::unexpected(sockets.error().add_context("srt_address"));
   std::unique_ptr<SrtService> service(new SrtService(credentials, workers));
-  for (UdpSocket& socket : *sockets)
+  for (UdpSocket& socket : *sockets) {
+    // The answers to a call have to reach the worker that has made it, so each has a port of its own for that.
+    Result<UdpSocket> call_socket = UdpSocket::open({});
+    if (!call_socket) call_socket = UdpSocket::open(SocketAddress::from_ipv4(0, 0));
+    if (!call_socket) return tl::unexpected(call_socket.error());
+    std::vector<UdpSocket> pair;
+    pair.push_back(std::move(socket));
+    pair.push_back(std::move(*call_socket));
     service->shards_.push_back(
-        std::make_unique<Shard>(*service, service->shards_.size(), std::move(socket), config, credentials));
+        std::make_unique<Shard>(*service, service->shards_.size(), std::move(pair), config, credentials));
+  }
   return service;
 }
 
@@ -39,11 +38,14 @@ SrtService::~SrtService() {
   login_thread_.join();
 }
 
-SrtService::Shard::Shard(SrtService& service, size_t worker_index, UdpSocket socket,
+SrtService::Shard::Shard(SrtService& service, size_t worker_index, std::vector<UdpSocket> sockets,
                          const std::shared_ptr<const NetworkConfig>& config, const Credentials& credentials)
-    : network(to_vector(std::move(socket))),
-      server(create_host_environment(service.workers_.get_network(worker_index), credentials), network, config,
-             std::bind_front(&SrtService::start_login, &service, worker_index), service.groups_),
+    : network(std::move(sockets)),
+      server(
+          create_host_environment(service.workers_.get_network(worker_index), credentials), network, config,
+          {std::bind_front(&SrtService::start_login, &service, worker_index), worker_index, service.workers_.get_size(),
+           network.get_sockets()[0].get_address(), network.get_sockets()[1].get_address()},
+          service.groups_),
       hosted(service.workers_.get_loop(worker_index), network, *this),
       sampler(service.workers_.get_loop(worker_index), [this](Instant) { return server.get_status(); }) {}
 
@@ -55,7 +57,7 @@ Node& SrtService::attach_worker(size_t worker_index, Node& worker) {
 
 void SrtService::set_config(const std::shared_ptr<const NetworkConfig>& config) {
   for (size_t index = 0; index < shards_.size(); ++index)
-    workers_.post(index, [this, index, config](Instant) { shards_[index]->server.set_config(config); });
+    workers_.post(index, [this, index, config](Instant now) { shards_[index]->server.set_config(now, config); });
 }
 
 void SrtService::close_sessions() {
@@ -78,11 +80,14 @@ void SrtService::write_status(StatusReport& report) const {
                       status.sent.blocked_payloads);
   section.add_counter("unconfirmed_packets", "Packets that a caller did not acknowledge in time.",
                       status.sent.unconfirmed_payloads);
+  for (const auto& [name, state] : status.outputs)
+    section.add_item("output", name)
+        .add_state("state", "Whether this edge calls the listener, or is its standby.", state);
   for (const auto& [reason, count] : status.refusals)
     section.add_item("refusal", reason).add_counter("calls", "SRT calls that were refused for this reason.", count);
 }
 
-void SrtService::start_login(size_t worker_index, SrtLogin login, SrtServer::LoginCallback callback) {
+void SrtService::start_login(size_t worker_index, SrtLogin login, SrtServerOptions::LoginCallback callback) {
   login_loop_.post([this, worker_index, login = std::move(login), callback = std::move(callback)](Instant) {
     workers_.post(worker_index, [callback, result = authenticator_.authenticate(read_wall_clock(), login)](
                                     Instant now) { callback(now, result); });

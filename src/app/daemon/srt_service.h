@@ -32,7 +32,7 @@ class SrtService {
  private:
   // As a Node, it receives from the SRT socket. The worker's host polls the server.
   struct Shard final : Node {
-    Shard(SrtService& service, size_t worker_index, UdpSocket socket,
+    Shard(SrtService& service, size_t worker_index, std::vector<UdpSocket> sockets,
           const std::shared_ptr<const NetworkConfig>& config, const Credentials& credentials);
 
     void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
@@ -47,7 +47,7 @@ class SrtService {
   };
 
   SrtService(const Credentials& credentials, WorkerPool& workers);
-  void start_login(size_t worker_index, SrtLogin login, SrtServer::LoginCallback callback);
+  void start_login(size_t worker_index, SrtLogin login, SrtServerOptions::LoginCallback callback);
 
   WorkerPool& workers_;
   SrtGroupBoard groups_;

@@ -57,6 +57,20 @@ struct RouteOverride {
   std::vector<SocketAddress> bulk_addresses;
 };
 
+// An SRT listener that the edges of `client`'s SRT grant call.
+struct OutputConfig {
+  std::string client;
+  std::string feed;
+  std::string url;  // The rest is parsed from it.
+  SocketAddress address;
+  std::string stream_id;
+  std::string passphrase;  // Empty: not encrypted.
+  size_t key_bytes = 16;
+  Duration latency{};
+
+  bool operator==(const OutputConfig&) const = default;
+};
+
 struct NetworkConfig {
   Duration delay = 2500ms;
   BondingMode bonding = BondingMode::kAuto;
@@ -70,6 +84,7 @@ struct NetworkConfig {
   // Both are on in production. Off, they show the failure that they prevent: journal/bonding-and-damping.md.
   bool damps_paths = true;
   bool suppresses_reports = true;
+  std::vector<OutputConfig> outputs;
 
   // Linear searches, of a few microseconds at 1,000 nodes. Null if there is no such name.
   const NodeConfig* find_node(std::string_view name) const;

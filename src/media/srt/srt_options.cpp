@@ -5,15 +5,11 @@
 
 #include "platform/host_resolver.h"
 #include "platform/native_address.h"
+#include "transport/srt/srt_packet.h"
 
 namespace feedrelay {
 namespace {
 
-// ffmpeg gives latencies in microseconds and srt-live-transmit in milliseconds. Their useful ranges do not overlap.
-constexpr int64_t kMinMicrosecondValue = 10'000;
-constexpr size_t kMinPassphraseBytes = 10;
-constexpr size_t kMaxPassphraseBytes = 79;
-constexpr size_t kMaxStreamIdBytes = 512;
 // A latency of 20 s at 35 Mbit/s. libsrt's default holds 2.4 s. It allocates packets only as they are queued.
 constexpr int32_t kBufferPackets = 65536;
 constexpr int32_t kBufferBytesPerPacket = 1472;
@@ -61,8 +57,7 @@ class SocketOptionReader {
   }
   void read_latency(UrlOptions::Names names, SRT_SOCKOPT id) {
     const std::optional<int64_t> value = options_.take_integer(names, -1, 60'000'000);
-    if (value)
-      add_value(*names.begin(), id, static_cast<int32_t>(*value < kMinMicrosecondValue ? *value : *value / 1000));
+    if (value) add_value(*names.begin(), id, static_cast<int32_t>(parse_srt_latency(*value) / 1ms));
   }
   void read_boolean(UrlOptions::Names names, SRT_SOCKOPT id) {
     if (const std::optional<bool> value = options_.take_boolean(names)) add_value(*names.begin(), id, *value);
@@ -97,7 +92,7 @@ void read_socket_options(SocketOptionReader& reader, UrlOptions& options, size_t
   reader.read_latency({"rcvlatency"}, SRTO_RCVLATENCY);
   reader.read_latency({"peerlatency"}, SRTO_PEERLATENCY);
   reader.read_latency({"snddropdelay"}, SRTO_SNDDROPDELAY);
-  reader.read_text({"passphrase"}, SRTO_PASSPHRASE, kMinPassphraseBytes, kMaxPassphraseBytes);
+  reader.read_text({"passphrase"}, SRTO_PASSPHRASE, kSrtMinPassphraseBytes, kSrtMaxPassphraseBytes);
   reader.read_integer({"pbkeylen"}, SRTO_PBKEYLEN);
   reader.read_boolean({"enforcedencryption", "enforced_encryption"}, SRTO_ENFORCEDENCRYPTION);
   if (const int64_t rate =
@@ -162,8 +157,8 @@ Result<SrtOptions> SrtOptions::read(Url& url, SrtRole role) {
   SrtOptions result{.mode = read_mode(url, url.host.empty() || (numeric_host && is_wildcard(*numeric_host)))};
   UrlOptions& options = url.options;
   result.stream_id = options.take_text({"streamid", "srt_streamid"}).value_or("");
-  if (result.stream_id.size() > kMaxStreamIdBytes) {
-    options.add_error(fmt::format("URL option \"streamid\" must have at most {} characters", kMaxStreamIdBytes));
+  if (result.stream_id.size() > kSrtMaxStreamIdBytes) {
+    options.add_error(fmt::format("URL option \"streamid\" must have at most {} characters", kSrtMaxStreamIdBytes));
   }
   const int64_t message_bytes =
       options.take_integer({"payloadsize", "payload_size", "pkt_size"}, 188, SRT_LIVE_MAX_PLSIZE)

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-add_module(admin feedrelay_storage feedrelay_platform tomlplusplus::tomlplusplus)
+add_module(admin feedrelay_storage feedrelay_platform feedrelay_media_common feedrelay_srt_protocol tomlplusplus::tomlplusplus)

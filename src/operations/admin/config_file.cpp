@@ -11,6 +11,7 @@
 
 #include "core/security/revocation_list.h"
 #include "operations/admin/config_values.h"
+#include "operations/admin/output_config.h"
 #include "operations/admin/revocation_file.h"
 #include "operations/admin/text_file.h"
 #include "platform/host_resolver.h"
@@ -78,6 +79,7 @@ class NetworkReader {
     for (const TomlValue& table : root["feeds"].get_elements()) read_feed(table);
     for (const TomlValue& table : root["route_overrides"].get_elements()) read_route_override(table);
     for (const TomlValue& table : root["revocations"].get_elements()) read_revocation(table);
+    for (const TomlValue& table : root["outputs"].get_elements()) read_outputs(table, config_);
     read_srt_grants(root["srt_grants"], config_.revocations);
     return std::move(config_);
   }
@@ -221,6 +223,7 @@ std::string format_network_config(const NetworkConfig& config) {
                         quote_toml_string(route.to), format_addresses("addresses", route.addresses),
                         format_addresses("bulk_addresses", route.bulk_addresses));
   }
+  for (const OutputConfig& output : config.outputs) text += format_output(output);
   for (const std::string& serial : config.revoked_serials)
     text += fmt::format("\n[[revocations]]\nserial = {}\n", quote_toml_string(serial));
   return text + format_signed_revocations(config.revocations);

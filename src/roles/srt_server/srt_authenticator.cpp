@@ -15,31 +15,63 @@ constexpr size_t kMaxAttemptCount = 16;
 }  // namespace
 
 SrtLoginResult SrtAuthenticator::authenticate(WallTime time, const SrtLogin& login) {
-  // The grants that would be admitted come first, and among equals the newest.
+  if (login.output) return authorize_output(time, login, *login.output);
+  std::vector<std::shared_ptr<const SrtGrant>> grants = list_grants(login.holder);
+  if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kUnauthorized, "unknown_holder"});
+  // The grants that would be admitted come first, and among equals the newest. A revocation may arrive meanwhile.
   using Preference = std::tuple<bool, bool, bool, WallTime>;
-  std::vector<std::pair<Preference, std::shared_ptr<const SrtGrant>>> candidates;
-  for (const Revocation& entry : edge_.get_revocations().list_srt_grants(login.holder)) {
+  std::multimap<Preference, std::shared_ptr<const SrtGrant>, std::greater<>> candidates;
+  for (const auto& grant : grants) {
+    const Identity& identity = grant->credentials.get_identity();
+    candidates.emplace(Preference{is_valid(time, identity), matches_feed(identity.grant.subscribe_feeds, login.feed),
+                                  identity.grant.not_before <= time, identity.issue_time},
+                       grant);
+  }
+  size_t attempt_count = 0;
+  for (const auto& [preference, grant] : candidates) {
+    if (++attempt_count > kMaxAttemptCount) break;
+    if (std::optional<SrtKeys> keys = SrtKeys::unwrap(login.key_material, grant->passphrase))
+      return SrtAuthentication{grant, std::move(keys)};
+  }
+  return tl::unexpected(SrtRefusal{SrtRejection::kWrongPassphrase, "wrong_passphrase"});
+}
+
+// In the order of their serials.
+std::vector<std::shared_ptr<const SrtGrant>> SrtAuthenticator::list_grants(const std::string& holder) {
+  std::vector<std::shared_ptr<const SrtGrant>> grants;
+  for (const Revocation& entry : edge_.get_revocations().list_srt_grants(holder)) {
     const auto [position, is_new] = grants_.try_emplace(entry.serial);
     if (is_new) {
       Result<SrtGrant> opened = open_srt_grant(entry, edge_);
       if (opened) position->second = std::make_shared<const SrtGrant>(std::move(*opened));
-      if (!opened) spdlog::info("cannot serve an SRT grant of {}: {}", login.holder, opened.error().message);
+      if (!opened) spdlog::info("cannot serve an SRT grant of {}: {}", holder, opened.error().message);
     }
-    if (!position->second) continue;
-    const Identity& identity = position->second->credentials.get_identity();
-    const bool is_valid = identity.expiry > time && !edge_.get_revocations().is_denied(identity);
-    candidates.emplace_back(Preference{is_valid, matches_feed(identity.grant.subscribe_feeds, login.feed),
-                                       identity.grant.not_before <= time, identity.issue_time},
-                            position->second);
+    if (position->second) grants.push_back(position->second);
   }
-  if (candidates.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kUnauthorized, "unknown_holder"});
-  std::ranges::sort(candidates, std::greater(), [](const auto& candidate) { return candidate.first; });
-  candidates.resize(std::min(candidates.size(), kMaxAttemptCount));
-  for (const auto& [preference, grant] : candidates) {
-    if (std::optional<SrtKeys> keys = SrtKeys::unwrap(login.key_material, grant->passphrase))
-      return SrtAuthentication{grant, std::move(*keys)};
-  }
-  return tl::unexpected(SrtRefusal{SrtRejection::kWrongPassphrase, "wrong_passphrase"});
+  return grants;
+}
+
+// The oldest valid grant, so that both edges keep choosing the same one when another is issued.
+SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin& login, const OutputConfig& output) {
+  if (edge_.get_revocations().list_srt_grants(login.holder).empty() && reported_holders_.insert(login.holder).second)
+    spdlog::warn("the outputs of {0} wait for a grant; run `feedrelay grant --srt --name {0}`", login.holder);
+  std::vector<std::shared_ptr<const SrtGrant>> grants = list_grants(login.holder);
+  std::erase_if(grants, [&](const auto& grant) {
+    const Identity& identity = grant->credentials.get_identity();
+    return !is_valid(time, identity) || identity.grant.not_before > time ||
+           !matches_feed(identity.grant.subscribe_feeds, login.feed);
+  });
+  if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, "forbidden"});
+  SrtAuthentication result{
+      *std::ranges::min_element(grants, {},
+                                [](const auto& grant) { return grant->credentials.get_identity().issue_time; }),
+      login.output_keys};
+  if (!result.keys && !output.passphrase.empty()) result.keys = SrtKeys::generate(output.passphrase, output.key_bytes);
+  return result;
+}
+
+bool SrtAuthenticator::is_valid(WallTime time, const Identity& identity) const {
+  return identity.expiry > time && !edge_.get_revocations().is_denied(identity);
 }
 
 }  // namespace feedrelay

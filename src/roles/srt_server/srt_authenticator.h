@@ -3,7 +3,9 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
+#include "core/config/network_config.h"
 #include "core/security/srt_grant.h"
 #include "transport/srt/srt_keys.h"
 #include "transport/srt/srt_packet.h"
@@ -14,6 +16,9 @@ struct SrtLogin {
   std::string holder;
   std::string feed;
   Buffer key_material;
+  // Set if the edge is to call. `output_keys` are those of an earlier result, which need not be derived again.
+  std::optional<OutputConfig> output;
+  std::optional<SrtKeys> output_keys;
 };
 
 struct SrtRefusal {
@@ -23,7 +28,7 @@ struct SrtRefusal {
 
 struct SrtAuthentication {
   std::shared_ptr<const SrtGrant> grant;
-  SrtKeys keys;
+  std::optional<SrtKeys> keys;
 };
 using SrtLoginResult = tl::expected<SrtAuthentication, SrtRefusal>;
 
@@ -36,7 +41,12 @@ class SrtAuthenticator {
   SrtLoginResult authenticate(WallTime time, const SrtLogin& login);
 
  private:
+  std::vector<std::shared_ptr<const SrtGrant>> list_grants(const std::string& holder);
+  SrtLoginResult authorize_output(WallTime time, const SrtLogin& login, const OutputConfig& output);
+  bool is_valid(WallTime time, const Identity& identity) const;
+
   Credentials edge_;
+  std::set<std::string> reported_holders_;                         // Of outputs, without any SRT grant.
   std::map<std::string, std::shared_ptr<const SrtGrant>> grants_;  // By serial. Null if it is not for this edge.
 };
 

@@ -1,8 +1,6 @@
 #include "roles/srt_server/srt_group_board.h"
 
-#include "core/security/srt_grant.h"
 #include "core/wire/block_cipher.h"
-#include "core/wire/codec.h"
 
 namespace feedrelay {
 namespace {
@@ -32,12 +30,13 @@ void SrtGroupBoard::remove_member(const Block& key, uint64_t member_id) {
 }
 
 // The key, the state, and a tag over both.
-Buffer SrtGroupBoard::encode_state(const Block& key, const Buffer& secret, const SrtMemberState& state) {
+void SrtGroupBoard::send_state(Network& network, const Route& route, const Block& key, const Buffer& secret,
+                               const SrtMemberState& state) {
   Buffer message = encode_message(state);
   message.insert(message.begin(), key.begin(), key.end());
   const Buffer tag = compute_hmac(secret, message);
   message.insert(message.end(), tag.begin(), tag.begin() + kTagBytes);
-  return message;
+  SrtPacket{.type_word = kMessageType, .body = message}.send(network, route);
 }
 
 void SrtGroupBoard::receive_state(Instant arrival_time, Bytes message) {

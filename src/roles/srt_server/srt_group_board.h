@@ -5,6 +5,8 @@
 #include <mutex>
 #include <vector>
 
+#include "core/security/srt_grant.h"
+#include "core/wire/codec.h"
 #include "transport/srt/srt_packet.h"
 
 namespace feedrelay {
@@ -50,11 +52,14 @@ class SrtGroupBoard {
  public:
   // The type of the control packets between edges, in SRT's range for extensions.
   static constexpr uint32_t kMessageType = 0xffff4652;
+  static constexpr Duration kStateInterval = 100ms;
 
   struct Member {
     SrtMemberState state;
     Instant time;  // Of `state`.
     bool is_local = false;
+
+    bool is_alive(Instant now) const { return now - time < 5 * kStateInterval; }
   };
 
   // Stores the state of a member at this edge, and returns the others, also those that have fallen silent. `secret`
@@ -62,7 +67,15 @@ class SrtGroupBoard {
   std::vector<Member> exchange_state(Instant now, const Block& key, const Buffer& secret, const SrtMemberState& state);
   void remove_member(const Block& key, uint64_t member_id);
 
-  static Buffer encode_state(const Block& key, const Buffer& secret, const SrtMemberState& state);
+  // The key of the group that `fields` identify.
+  template <class... Fields>
+  static Block derive_key(const Buffer& secret, const Fields&... fields) {
+    Buffer name;
+    MessageWriter{name}(fields...);
+    return load_integer<Block>(compute_hmac(secret, name).data());
+  }
+  static void send_state(Network& network, const Route& route, const Block& key, const Buffer& secret,
+                         const SrtMemberState& state);
   // Ignores a `message` that is outdated, not authentic, or of an unknown group.
   void receive_state(Instant arrival_time, Bytes message);
 

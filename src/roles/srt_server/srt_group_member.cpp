@@ -1,23 +1,16 @@
 #include "roles/srt_server/srt_group_member.h"
 
-#include "core/security/srt_grant.h"
-#include "core/wire/codec.h"
-
 namespace feedrelay {
 namespace {
 
 using Stage = SrtMemberState::Stage;
 
-constexpr Duration kStateInterval = 100ms;
 // A new member hears two states of any other in this time.
 constexpr Duration kGroupChoiceTime = 250ms;
-constexpr Duration kMemberTimeout = 500ms;
 // Of the board, while a member waits for a choice.
 constexpr Duration kWaitingPollInterval = 5ms;
 // A lost message of a choice would let another member make a different one.
 constexpr int kChoiceCopyCount = 3;
-
-bool is_alive(Instant now, const SrtGroupBoard::Member& member) { return now - member.time < kMemberTimeout; }
 
 }  // namespace
 
@@ -35,9 +28,8 @@ SrtGroupMember::SrtGroupMember(Instant now, const SrtRequest& request, SrtGroupO
       state_{.member_id = options_.member_id,
              .group_id = static_cast<uint32_t>(options_.member_id % SrtGroup::kIdFlag)},
       time_origin_(choose_srt_time_origin(now, options_.latency)) {
-  Buffer name;
-  MessageWriter{name}(options_.feed, request.handshake.group.value_or(SrtGroup{}).id, initial_sequence_);
-  key_ = load_integer<Block>(compute_hmac(options_.secret, name).data());
+  key_ = SrtGroupBoard::derive_key(options_.secret, options_.feed, request.handshake.group.value_or(SrtGroup{}).id,
+                                   initial_sequence_);
 }
 
 SrtGroupMember::~SrtGroupMember() { board_.remove_member(key_, state_.member_id); }
@@ -70,7 +62,7 @@ void SrtGroupMember::exchange_states(Instant now) {
   if (sender_ == nullptr) return;
   std::erase_if(others_, [&](const Member& other) { return other.state.group_id != state_.group_id; });
   for (const Member& other : others_) {
-    if (other.state.member_id > state_.member_id || !is_alive(now, other)) continue;
+    if (other.state.member_id > state_.member_id || !other.is_alive(now)) continue;
     for (const SrtGroupAnchor& anchor : other.state.anchors) {
       const auto own = std::ranges::find(state_.anchors, anchor.generation, &SrtGroupAnchor::generation);
       has_conflict_ |= own != state_.anchors.end() && *own != anchor;
@@ -80,13 +72,12 @@ void SrtGroupMember::exchange_states(Instant now) {
 
 void SrtGroupMember::send_state(Instant now) {
   const int copy_count = send_time_ == kLongAgo ? kChoiceCopyCount : 1;
-  send_time_ = now + kStateInterval;
+  send_time_ = now + SrtGroupBoard::kStateInterval;
   ++state_.version;
   exchange_states(now);
-  const Buffer message = SrtGroupBoard::encode_state(key_, options_.secret, state_);
   for (const SocketAddress& edge : options_.other_edges) {
     for (int copy = 0; copy < copy_count; ++copy)
-      SrtPacket{.type_word = SrtGroupBoard::kMessageType, .body = message}.send(network_, {local_address_, edge});
+      SrtGroupBoard::send_state(network_, {local_address_, edge}, key_, options_.secret, state_);
   }
 }
 
@@ -94,7 +85,7 @@ void SrtGroupMember::send_state(Instant now) {
 void SrtGroupMember::choose_group(Instant now) {
   std::pair best(Stage::kProposed, state_.group_id);
   for (const Member& other : others_) {
-    if (!is_alive(now, other) || std::pair(other.state.stage, other.state.group_id) <= best) continue;
+    if (!other.is_alive(now) || std::pair(other.state.stage, other.state.group_id) <= best) continue;
     best = {other.state.stage, other.state.group_id};
     state_.group_id = other.state.group_id;
     time_origin_ = other.time - other.state.clock;
@@ -150,7 +141,7 @@ bool SrtGroupMember::is_anchored(const PacketHeader& header) const {
 bool SrtGroupMember::has_preferred_member(Instant now) const {
   const auto get_rank = [](const SrtMemberState& state) { return std::pair(state.anchors.empty(), state.member_id); };
   return std::ranges::any_of(
-      others_, [&](const Member& other) { return is_alive(now, other) && get_rank(other.state) < get_rank(state_); });
+      others_, [&](const Member& other) { return other.is_alive(now) && get_rank(other.state) < get_rank(state_); });
 }
 
 void SrtGroupMember::create_anchor(const HeldPacket& packet) {

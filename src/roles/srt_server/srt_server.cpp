@@ -8,8 +8,8 @@
 namespace feedrelay {
 namespace {
 
-// A join costs the worker about 2 ms. Without a limit, a surge of joins would make it look saturated, and the retries of
-// the refused callers would keep it so. Further requests are ignored, and their callers repeat them every 250 ms.
+// A join costs the worker about 2 ms. Without a limit, a surge of joins would make it look saturated, and the retries
+// of the refused callers would keep it so. Further requests are ignored, and their callers repeat them every 250 ms.
 constexpr DataRate kJoinRate{100};
 constexpr double kJoinBurst = 24;
 constexpr size_t kMaxLoginCount = 64;
@@ -52,23 +52,35 @@ void SrtServerStatus::merge_status(const SrtServerStatus& other) {
   accepted_calls += other.accepted_calls;
   ignored_datagrams += other.ignored_datagrams;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
+  outputs.insert(other.outputs.begin(), other.outputs.end());
   add_counters(other.sent);
 }
 
 SrtServer::SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-                     LoginService login_service, SrtGroupBoard& groups)
+                     SrtServerOptions options, SrtGroupBoard& groups)
     : environment_(std::move(environment)),
       caller_network_(caller_network),
       config_(std::move(config)),
-      login_service_(std::move(login_service)),
+      options_(std::move(options)),
       groups_(groups),
       worker_network_(*environment_.network, subscriber_queue_),
-      listener_(caller_network) {}
+      listener_(caller_network),
+      output_host_{caller_network, groups, options_.call_address, options_.listen_address} {
+  update_outputs(environment_.start_time);
+}
+
+void SrtServer::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
+  config_ = std::move(config);
+  update_outputs(now);
+}
 
 void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     const std::optional<SrtPacket> packet = SrtPacket::parse(datagram);
-    if (packet && packet->destination_id == 0 && packet->has_type(SrtControl::kHandshake)) {
+    const bool is_handshake = packet && packet->has_type(SrtControl::kHandshake);
+    if (is_handshake && route.local.port == options_.call_address.port) {
+      receive_answer(now, route, *packet);
+    } else if (is_handshake && packet->destination_id == 0) {
       if (std::optional<SrtRequest> request = listener_.receive(now, route, *packet))
         handle_request(now, std::move(*request), packet->timestamp * 1us);
     } else if (packet && packet->type_word == SrtGroupBoard::kMessageType) {
@@ -85,6 +97,7 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
 // The second round lets each side answer the other without waiting for the next wake-up.
 Instant SrtServer::poll(Instant now) {
   Instant deadline = kNever;
+  const Instant output_deadline = poll_outputs(now);
   for (int round = 0; round < 2 && (round == 0 || !worker_queue_.is_empty()); ++round) {
     worker_queue_.deliver_datagrams([&](uint32_t id, std::span<const Datagram> datagrams) {
       worker_->receive(now, {.remote = make_local_address(id)}, datagrams);
@@ -95,20 +108,28 @@ Instant SrtServer::poll(Instant now) {
     });
     deadline = std::min(deadline, poll_sessions(now));
   }
-  return worker_queue_.is_empty() ? deadline : now;
+  return worker_queue_.is_empty() ? std::min(deadline, output_deadline) : now;
 }
 
 void SrtServer::close_sessions(Instant now) {
   for (const auto& session : sessions_) session->close(now, "edge_draining");
+  is_stopping_ = true;
+  update_outputs(now);
 }
 
 SrtServerStatus SrtServer::get_status() const {
   SrtServerStatus status = status_;
   for (const auto& session : sessions_) {
-    if (session->get_sender() == nullptr) continue;
+    if (session->get_sender() == nullptr || !session->is_admitted()) continue;
     ++status.caller_count;
     ++status.accepted_calls;
     status.add_counters(session->get_sender()->get_counters());
+  }
+  for (const auto& output : outputs_) {
+    const OutputConfig& config = output->get_config();
+    if (output->get_plan())
+      status.outputs[fmt::format("{} {} {}", config.client, config.feed, config.address.to_string())] =
+          output->get_state_name();
   }
   return status;
 }
@@ -132,9 +153,10 @@ void SrtServer::handle_request(Instant now, SrtRequest request, Duration age) {
   ++login_count_;
   ++login_counts_[get_host_prefix(key.first)];
   socket_ids_[key] = 0;
-  login_service_(*login, [this, request = std::move(request), login = *login](Instant later, SrtLoginResult result) {
-    finish_login(later, request, login, std::move(result));
-  });
+  options_.login_service(*login,
+                         [this, request = std::move(request), login = *login](Instant later, SrtLoginResult result) {
+                           finish_login(later, request, login, std::move(result));
+                         });
 }
 
 void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result) {
@@ -144,12 +166,8 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
   if (--login_counts_[get_host_prefix(key.first)] == 0) login_counts_.erase(get_host_prefix(key.first));
   if (!result) join_budget_.consume(-1);
   if (!result) return refuse_request(now, request, result.error());
-  if (request.get_latency() >= config_->delay) {
-    spdlog::warn("refused SRT caller {} of {}: its latency of {} ms is not below the network's delay of {} ms",
-                 key.first.to_string(), login.holder, request.get_latency() / 1ms, config_->delay / 1ms);
-    ++status_.refusals["latency_too_high"];
+  if (!check_latency(key.first, login.holder, request.get_latency()))
     return request.send_rejection(caller_network_, SrtRejection::kUnacceptable);
-  }
 
   SrtSessionOptions options{.request = request,
                             .feed = login.feed,
@@ -162,17 +180,30 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
   if (const FeedConfig* feed = config_->find_feed(login.feed)) {
     options.latency =
         std::max(options.latency, choose_min_srt_latency(config_->delay, feed->bitrate, request.handshake.flow_window));
-    options.plaintexts = plaintexts_[login.feed].lock();
-    if (!options.plaintexts) plaintexts_[login.feed] = options.plaintexts = std::make_shared<PlaintextCache>();
-  } else {
-    options.plaintexts = std::make_shared<PlaintextCache>();  // A reload may add the feed before admission decides.
   }
   if (request.handshake.group) options.group_member = create_group_member(now, options);
-  const uint32_t socket_id = socket_ids_[key] = options.socket_id;
+  add_session(now, std::move(options));
+}
+
+bool SrtServer::check_latency(const SocketAddress& address, const std::string& holder, Duration latency) {
+  if (latency < config_->delay) return true;
+  spdlog::warn("refused SRT receiver {} of {}: its latency of {} ms is not below the network's delay of {} ms",
+               address.to_string(), holder, latency / 1ms, config_->delay / 1ms);
+  ++status_.refusals["latency_too_high"];
+  return false;
+}
+
+void SrtServer::add_session(Instant now, SrtSessionOptions options) {
+  const std::string feed = options.feed;
+  std::erase_if(plaintexts_, [](const auto& entry) { return entry.second.expired(); });
+  options.plaintexts = plaintexts_[feed].lock();
+  if (!options.plaintexts) plaintexts_[feed] = options.plaintexts = std::make_shared<PlaintextCache>();
+  const uint32_t socket_id = options.socket_id;
+  socket_ids_[{options.request.route.remote, options.request.handshake.socket_id}] = socket_id;
   auto session = std::make_unique<SrtSession>(now, std::move(options), environment_, worker_queue_, caller_network_);
   sessions_by_id_[socket_id] = session.get();
   const auto position = std::ranges::upper_bound(
-      sessions_, login.feed, {}, [](const auto& other) -> const std::string& { return other->get_feed(); });
+      sessions_, feed, {}, [](const auto& other) -> const std::string& { return other->get_feed(); });
   sessions_.insert(position, std::move(session));
 }
 
@@ -180,14 +211,20 @@ std::unique_ptr<SrtGroupMember> SrtServer::create_group_member(Instant now, cons
   const SrtGrant& grant = *session.authentication.grant;
   SrtGroupOptions options{.feed = session.feed,
                           .secret = grant.edge_secret,
+                          .other_edges = list_other_edges(grant),
                           .latency = session.latency,
                           .member_id = load_integer<uint64_t>(generate_secret_block().data())};
+  return std::make_unique<SrtGroupMember>(now, session.request, std::move(options), groups_, caller_network_);
+}
+
+std::vector<SocketAddress> SrtServer::list_other_edges(const SrtGrant& grant) const {
+  std::vector<SocketAddress> addresses;
   for (const std::string& name : grant.edges) {
     const NodeConfig* edge = config_->find_node(name);
     if (edge != nullptr && edge->srt_address && name != environment_.credentials.get_identity().name)
-      options.other_edges.push_back(edge->get_srt_dial_address());
+      addresses.push_back(edge->get_srt_dial_address());
   }
-  return std::make_unique<SrtGroupMember>(now, session.request, std::move(options), groups_, caller_network_);
+  return addresses;
 }
 
 void SrtServer::refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal) {
@@ -220,8 +257,12 @@ Instant SrtServer::poll_sessions(Instant now) {
 
 void SrtServer::record_end(Instant now, const SrtSession& session) {
   const SrtRequest& request = session.get_request();
-  sessions_by_id_.erase(socket_ids_.extract({request.route.remote, request.handshake.socket_id}).mapped());
-  const SrtSender* sender = session.get_sender();
+  const uint32_t socket_id = socket_ids_.extract({request.route.remote, request.handshake.socket_id}).mapped();
+  sessions_by_id_.erase(socket_id);
+  for (const auto& output : outputs_) {
+    if (output->get_socket_id() == socket_id) output->end_connection(now);
+  }
+  const SrtSender* sender = session.is_admitted() ? session.get_sender() : nullptr;
   if (sender != nullptr) {
     ++status_.accepted_calls;
     status_.add_counters(sender->get_counters());

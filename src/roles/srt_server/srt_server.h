@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "roles/srt_server/srt_output.h"
 #include "roles/srt_server/srt_session.h"
 
 namespace feedrelay {
@@ -16,30 +17,39 @@ struct SrtServerStatus {
   uint64_t caller_count = 0;
   uint64_t accepted_calls = 0;
   uint64_t ignored_datagrams = 0;
-  std::map<std::string, uint64_t> refusals;  // By reason.
-  SrtSendCounters sent;                      // Of all callers so far.
+  std::map<std::string, uint64_t> refusals;    // By reason.
+  std::map<std::string, std::string> outputs;  // The state of each that this edge may call.
+  SrtSendCounters sent;                        // Of all callers so far.
 
   void add_counters(const SrtSendCounters& counters);
   void merge_status(const SrtServerStatus& other);
 };
 
+struct SrtServerOptions {
+  using LoginCallback = std::function<void(Instant now, SrtLoginResult result)>;
+
+  // Runs SrtAuthenticator, and later calls the callback on the server's thread.
+  std::function<void(SrtLogin login, LoginCallback callback)> login_service;
+  size_t worker_index = 0;
+  size_t worker_count = 1;
+  // The Route::local of the SRT port, which all workers share, and of this worker's own port for its calls.
+  SocketAddress listen_address;
+  SocketAddress call_address;
+};
+
 // As a Node, it stands in for the worker.
 class SrtServer final : public Node {
  public:
-  using LoginCallback = std::function<void(Instant now, SrtLoginResult result)>;
-  // Runs SrtAuthenticator, and later calls the callback on the server's thread.
-  using LoginService = std::function<void(SrtLogin login, LoginCallback callback)>;
-
-  // `environment` is the worker's, with its real network. `caller_network` has the SRT port. All workers share
+  // `environment` is the worker's, with its real network. `caller_network` has the SRT ports. All workers share
   // `groups`.
   SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-            LoginService login_service, SrtGroupBoard& groups);
+            SrtServerOptions options, SrtGroupBoard& groups);
 
   // The worker has to send through this.
   Network& get_worker_network() { return worker_network_; }
   // Precedes the calls below.
   void set_worker(Node& worker) { worker_ = &worker; }
-  void set_config(std::shared_ptr<const NetworkConfig> config) { config_ = std::move(config); }
+  void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
     worker_->receive(now, route, datagrams);
@@ -57,15 +67,26 @@ class SrtServer final : public Node {
   void handle_request(Instant now, SrtRequest request, Duration age);
   void finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result);
   std::unique_ptr<SrtGroupMember> create_group_member(Instant now, const SrtSessionOptions& session);
+  std::vector<SocketAddress> list_other_edges(const SrtGrant& grant) const;
+  bool check_latency(const SocketAddress& address, const std::string& holder, Duration latency);
+  void add_session(Instant now, SrtSessionOptions options);
   void refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal);
   SrtSession* find_session(uint32_t socket_id) const;
   Instant poll_sessions(Instant now);
   void record_end(Instant now, const SrtSession& session);
 
+  // In srt_server_outputs.cpp.
+  void update_outputs(Instant now);
+  void request_plans();
+  std::optional<SrtOutputPlan> create_plan(const OutputConfig& output, const SrtAuthentication& authentication) const;
+  void receive_answer(Instant now, const Route& route, const SrtPacket& packet);
+  Instant poll_outputs(Instant now);
+  void connect_output(Instant now, SrtOutput& output, SrtConnectionTerms terms);
+
   const Environment environment_;
   Network& caller_network_;
   std::shared_ptr<const NetworkConfig> config_;
-  LoginService login_service_;
+  const SrtServerOptions options_;
   SrtGroupBoard& groups_;
   LocalQueue worker_queue_;
   LocalQueue subscriber_queue_;
@@ -82,6 +103,10 @@ class SrtServer final : public Node {
   std::map<std::string, std::weak_ptr<PlaintextCache>> plaintexts_;  // By feed.
   SrtServerStatus status_;                                           // Without the current sessions.
   Instant next_log_time_ = kLongAgo;                                 // Of a refusal of an unauthenticated caller.
+  const SrtOutputHost output_host_;
+  std::vector<std::shared_ptr<SrtOutput>> outputs_;
+  Instant plan_time_ = kNever;
+  bool is_stopping_ = false;
 };
 
 }  // namespace feedrelay

@@ -59,7 +59,9 @@ SrtSession::SrtSession(Instant now, SrtSessionOptions options, const Environment
       local_network_(options_.socket_id, edge_queue),
       subscriber_(create_subscriber_environment(now, edge, local_network_, options_),
                   create_subscriber_options(edge, options_), *this),
-      verdict_deadline_(now + kVerdictTimeout) {}
+      verdict_deadline_(now + kVerdictTimeout) {
+  if (options_.call_terms) sender_.emplace(now, *options_.call_terms, network_);
+}
 
 void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket& packet) {
   if (!sender_) return;
@@ -74,7 +76,8 @@ void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagr
 
 void SrtSession::repeat_acceptance(Instant now) {
   const uint32_t group_id = options_.group_member ? options_.group_member->get_group_id() : 0;
-  if (sender_) options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id, group_id);
+  if (sender_ && !options_.call_terms)
+    options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id, group_id);
 }
 
 void SrtSession::poll(Instant now) {
@@ -88,7 +91,7 @@ void SrtSession::poll(Instant now) {
       group_deadline_ = member->poll(now);
     }
   }
-  if (!sender_ && now >= verdict_deadline_)
+  if ((!sender_ || !is_admitted_) && now >= verdict_deadline_)
     return close(now, std::string(get_reason_name(Denial::kCapacityUnconfirmed)));
   if (sender_) {
     sender_->poll(now);
@@ -117,7 +120,7 @@ void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
     return;
   }
   is_admitted_ = true;
-  if (!options_.group_member) accept_caller(now);
+  if (!options_.group_member && !sender_) accept_caller(now);
 }
 
 void SrtSession::accept_caller(Instant now) {

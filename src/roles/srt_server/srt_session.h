@@ -23,6 +23,8 @@ struct SrtSessionOptions {
   Duration delay{};
   std::shared_ptr<PlaintextCache> plaintexts;
   std::unique_ptr<SrtGroupMember> group_member;  // Null unless the request has a group.
+  // Set if the edge has called. `request` then has only the route and the socket ID.
+  std::optional<SrtConnectionTerms> call_terms;
 };
 
 class SrtSession final : private SubscriberListener {
@@ -39,6 +41,7 @@ class SrtSession final : private SubscriberListener {
   void close(Instant now, const std::string& reason);
 
   Instant get_deadline() const { return deadline_; }
+  bool is_admitted() const { return is_admitted_; }
   bool is_closed() const { return is_closed_; }
   const SrtRequest& get_request() const { return options_.request; }
   const std::string& get_holder() const { return options_.authentication.grant->credentials.get_identity().name; }

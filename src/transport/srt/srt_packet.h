@@ -14,6 +14,14 @@ inline constexpr size_t kSrtHeaderBytes = 16;
 inline constexpr uint32_t kSrtMaxMssBytes = 1500;
 inline constexpr uint32_t kSrtSequenceMask = 0x7fffffff;
 inline constexpr size_t kSrtMaxStreamIdBytes = 512;
+inline constexpr size_t kSrtMinPassphraseBytes = 10;
+inline constexpr size_t kSrtMaxPassphraseBytes = 79;
+
+// Of a URL. ffmpeg gives latencies in microseconds and srt-live-transmit in milliseconds, in ranges that do not
+// overlap.
+constexpr Duration parse_srt_latency(int64_t value) {
+  return std::chrono::milliseconds(value < 10'000 ? value : value / 1000);
+}
 
 uint32_t load_big_endian(const uint8_t* source);
 void store_big_endian(uint8_t* destination, uint32_t value);

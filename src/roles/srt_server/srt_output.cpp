@@ -1,0 +1,117 @@
+#include "roles/srt_server/srt_output.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/wire/block_cipher.h"
+
+namespace feedrelay {
+namespace {
+
+using Stage = SrtMemberState::Stage;
+
+// The main edge hears the other one for this long before its first call, and the other one for twice as long.
+constexpr Duration kListeningTime = 250ms;
+// Long enough for the other edge to take its turn: it may reach the listener, or have room.
+constexpr Duration kRetryInterval = 1s;
+
+uint64_t draw_secret_number() { return load_integer<uint64_t>(generate_secret_block().data()); }
+
+}  // namespace
+
+SrtOutput::SrtOutput(OutputConfig config, const SrtOutputHost& host)
+    : config_(std::move(config)), host_(host), state_{.member_id = draw_secret_number()} {}
+
+SrtOutput::~SrtOutput() { host_.board.remove_member(key_, state_.member_id); }
+
+void SrtOutput::set_plan(Instant now, std::optional<SrtOutputPlan> plan) {
+  if (state_.stage == Stage::kAccepted && !plan) end_connection(now);
+  if (state_.stage != Stage::kProposed) return;
+  const bool has_same_grant = plan && plan_ && plan->authentication.grant == plan_->authentication.grant;
+  plan_ = std::move(plan);
+  if (has_same_grant) return;
+  host_.board.remove_member(key_, state_.member_id);
+  call_time_ = state_time_ = kNever;
+  if (!plan_) return;
+  key_ = SrtGroupBoard::derive_key(plan_->authentication.grant->edge_secret, config_.address, config_.stream_id);
+  call_time_ = now + kListeningTime * (plan_->is_main_edge ? 1 : 2);
+  state_time_ = now;
+}
+
+Instant SrtOutput::poll(Instant now) {
+  if (now >= state_time_) exchange_states(now);
+  if (state_.stage == Stage::kProposed && now >= call_time_) start_call(now);
+  if (!caller_) return std::min(state_time_, state_.stage == Stage::kProposed ? call_time_ : kNever);
+  const Instant deadline = caller_->poll(now);
+  if (const std::optional<SrtRejection> rejection = caller_->get_rejection()) {
+    if (std::exchange(logged_rejection_, rejection) != rejection) {
+      spdlog::warn("the call of {} for {} fails, and is repeated: {}", config_.address.to_string(), config_.client,
+                   rejection == SrtRejection::kTimeout
+                       ? "no answer"
+                       : fmt::format("SRT rejection code {}", static_cast<uint32_t>(*rejection)));
+    }
+    end_connection(now);
+  }
+  return std::min(deadline, state_time_);
+}
+
+void SrtOutput::receive(Instant now, const SrtPacket& packet) {
+  if (caller_) caller_->receive(now, packet);
+}
+
+std::optional<SrtConnectionTerms> SrtOutput::take_terms() {
+  std::optional<SrtConnectionTerms> terms = caller_ ? caller_->get_terms() : std::nullopt;
+  if (!terms) return terms;
+  caller_.reset();
+  logged_rejection_.reset();
+  set_stage(Stage::kConfirmed);
+  return terms;
+}
+
+void SrtOutput::end_connection(Instant now) {
+  caller_.reset();
+  socket_id_ = 0;
+  is_redundant_ = false;
+  call_time_ = now + kRetryInterval;
+  set_stage(Stage::kProposed);
+}
+
+std::string_view SrtOutput::get_state_name() const {
+  return state_.stage == Stage::kProposed ? "standby" : state_.stage == Stage::kAccepted ? "calling" : "connected";
+}
+
+void SrtOutput::set_stage(Stage stage) {
+  state_.stage = stage;
+  state_time_ = kLongAgo;
+}
+
+void SrtOutput::start_call(Instant now) {
+  FEEDRELAY_CHECK(plan_.has_value());
+  socket_id_ = static_cast<uint32_t>(1 + draw_secret_number() % (SrtGroup::kIdFlag - 1));
+  caller_.emplace(now,
+                  SrtCallerOptions{{host_.call_address, config_.address},
+                                   socket_id_,
+                                   static_cast<uint32_t>(draw_secret_number()),
+                                   config_.stream_id,
+                                   plan_->min_latency,
+                                   plan_->authentication.keys},
+                  host_.network);
+  set_stage(Stage::kAccepted);
+}
+
+void SrtOutput::exchange_states(Instant now) {
+  FEEDRELAY_CHECK(plan_.has_value());
+  state_time_ = now + SrtGroupBoard::kStateInterval;
+  ++state_.version;
+  const Buffer& secret = plan_->authentication.grant->edge_secret;
+  for (const SrtGroupBoard::Member& other : host_.board.exchange_state(now, key_, secret, state_)) {
+    if (!other.is_alive(now) || other.state.stage == Stage::kProposed) continue;
+    call_time_ = std::max(call_time_, state_time_ + SrtGroupBoard::kStateInterval / 2);
+    if (std::pair(other.state.stage, other.state.member_id) < std::pair(state_.stage, state_.member_id)) continue;
+    if (state_.stage == Stage::kAccepted) end_connection(now);
+    is_redundant_ = state_.stage == Stage::kConfirmed;
+  }
+  for (const SocketAddress& edge : plan_->other_edges)
+    SrtGroupBoard::send_state(host_.network, {host_.state_address, edge}, key_, secret, state_);
+}
+
+}  // namespace feedrelay
