@@ -1,0 +1,51 @@
+# SRT from the edges
+
+## Problem
+
+A rights-holder with a plain SRT decoder needed one `subscribe` process and one port at the exchange, whose crash took
+it off the air. libsrt sends 16 to 40 streams per core, and all members of its groups must end in one process.
+
+## Who admits and releases
+
+| Option | Verdict |
+|---|---|
+| A second admission and release path in the edge | Rejected: grants, limits, ranks, keyframe starts and records would exist twice |
+| A subscriber per caller, placed by the directory, over UDP | Rejected on paper: it charges another edge's uplink, and hashes and decrypts each packet per caller, an estimated 90 streams per core |
+| A subscriber per caller, pinned to its own edge, linked in memory | Chosen. Packets pass by reference, and the plaintext is shared per feed. The worker's load includes the SRT work |
+
+The price is a TLS handshake with itself, about 2 ms per join. In the first surge test, 1,000 callers on one core kept the
+edge at 124 callers and 75 to 100% CPU: the handshakes made it look saturated, and refused callers retried each second.
+Joins are now paced before any key derivation.
+
+## How an edge learns a passphrase
+
+| Option | Verdict |
+|---|---|
+| The signed grant in the stream ID | Rejected: the ID is `u=HOLDER,r=FEED`, and people type it into hardware |
+| One secret per network or region | Rejected: another file on each edge, and one revoked edge knows every passphrase |
+| A passphrase per edge | Rejected: libsrt's groups have one passphrase for all members |
+| The holder's key, wrapped for two edges, in an entry that travels like a revocation | Chosen: no new file or protocol. The grant is tied to those edges' keys |
+
+## Protocol findings
+
+- A replayed handshake with another initial sequence number would reuse the keystream, so the handshake's key encrypts
+  nothing. The confirmation of the new key also gives the round trip before the first packet, which the timestamps need.
+- Wrong guess: that a key refresh with both keys, as libsrt sends it, works at any time. Before its first data packet,
+  a libsrt 1.5.1 caller answers it with BADSECRET, because its receiving context still points into the sending one.
+  Announcing one key at a time works with 1.5.1 and 1.5.7.
+- libsrt notices a timestamp wrap only from packets that it outputs within 30 s before it and 30 to 60 s after it. A silent
+  feed cannot supply them, so the edge disconnects the caller then. This is read in its source, not tested against it.
+
+## Groups
+
+Stateless numbering fails: the caller fixes the first sequence number, and closes at a jump beyond its buffer, so a
+returning member cannot derive the offset. The edges therefore exchange anchors. Timestamps are part of the anchor,
+because the caller drops a packet if another member's successor is due first, even by a microsecond. The group ID is
+random and agreed, not derived, so that edges without contact cannot both be members.
+
+A libsrt 1.5.7 caller with bonding, 3% loss, round trips of 20 and 50 ms, and three edge crashes with returns:
+
+| Group | Packets | Missing | Median error of the output |
+|---|---|---|---|
+| Broadcast | 23,582 | 0 | 0.4 ms |
+| Backup | 23,647 | 0 | 0.2 ms |
