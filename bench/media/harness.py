@@ -14,7 +14,7 @@ import tomllib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("FEEDRELAY_BIN_DIRECTORY", REPOSITORY / "build/release/bin"))
@@ -22,6 +22,7 @@ FEED_MBPS = 27.5
 
 Record = dict[str, Any]
 Process = subprocess.Popen[str]
+AnyRun = TypeVar("AnyRun", bound="Run")
 # Runs one round of every contender, and returns a record for each.
 Experiment = Callable[[], list[Record]]
 
@@ -107,7 +108,7 @@ class Run:
         self.stack = contextlib.ExitStack()
         self.directory = Path(self.stack.enter_context(tempfile.TemporaryDirectory(prefix="feedrelay-bench-")))
 
-    def __enter__(self) -> "Run":
+    def __enter__(self: AnyRun) -> AnyRun:
         return self
 
     def __exit__(self, *_: object) -> None:
