@@ -40,10 +40,12 @@ struct SrtMemberState {
   Duration clock{};                     // The member's SRT timestamp, without a wrap.
   std::vector<SrtGroupAnchor> anchors;  // The last two, the older one first.
   Sequence end_sequence = 0;            // Follows its last packet under the newest anchor.
+  Duration acceptance_clock{};          // `clock` when its acceptance was last sent.
+  Duration one_way_delay{};             // To the caller, from kConfirmed on.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(member_id, version, group_id, stage, clock, anchors, end_sequence);
+    visit(member_id, version, group_id, stage, clock, anchors, end_sequence, acceptance_clock, one_way_delay);
   }
 };
 

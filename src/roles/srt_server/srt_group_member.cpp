@@ -58,6 +58,7 @@ void SrtGroupMember::add_packet(const PacketHeader& header, Instant due_time, Sr
 
 void SrtGroupMember::exchange_states(Instant now) {
   state_.clock = now - get_time_origin();
+  if (sender_ != nullptr) state_.one_way_delay = sender_->get_one_way_delay();
   others_ = board_.exchange_state(now, key_, options_.secret, state_);
   if (sender_ == nullptr) return;
   std::erase_if(others_, [&](const Member& other) { return other.state.group_id != state_.group_id; });
@@ -144,6 +145,16 @@ bool SrtGroupMember::has_preferred_member(Instant now) const {
       others_, [&](const Member& other) { return other.is_alive(now) && get_rank(other.state) < get_rank(state_); });
 }
 
+// The caller's time base includes the one-way delay of the member whose acceptance has arrived first.
+Duration SrtGroupMember::get_base_delay() const {
+  const auto get_arrival = [](const SrtMemberState& state) { return state.acceptance_clock + state.one_way_delay; };
+  const SrtMemberState* first = &state_;
+  for (const Member& other : others_) {
+    if (other.state.stage == Stage::kConfirmed && get_arrival(other.state) < get_arrival(*first)) first = &other.state;
+  }
+  return first->one_way_delay;
+}
+
 void SrtGroupMember::create_anchor(const HeldPacket& packet) {
   const SrtMemberState* furthest = state_.anchors.empty() ? nullptr : &state_;
   const auto get_end = [](const SrtMemberState& state) {
@@ -156,11 +167,15 @@ void SrtGroupMember::create_anchor(const HeldPacket& packet) {
   }
   // A member that has entered another epoch meanwhile has used this generation too, which shows the conflict.
   const SrtMemberState* previous = state_.anchors.empty() ? furthest : &state_;
+  // After the first anchor, the sender's clock includes that difference.
+  const Duration correction =
+      state_.anchors.empty() && furthest == nullptr ? state_.one_way_delay - get_base_delay() : 0s;
   push_anchor({.generation = previous != nullptr ? previous->anchors.back().generation + 1 : 0,
                .epoch = packet.header.epoch,
                .first_sequence = packet.header.sequence,
                .first_srt_sequence = furthest != nullptr ? get_end(*furthest) : initial_sequence_,
-               .time_offset = sender_->get_stream_time(packet.due_time) - packet.header.timestamp.time_since_epoch()});
+               .time_offset = sender_->get_stream_time(packet.due_time) + correction -
+                              packet.header.timestamp.time_since_epoch()});
 }
 
 void SrtGroupMember::push_anchor(const SrtGroupAnchor& anchor) {

@@ -37,6 +37,7 @@ class SrtGroupMember {
   Instant get_time_origin() const { return sender_ != nullptr ? sender_->get_terms().time_origin : time_origin_; }
   // The caller has been accepted. No call but the destructor follows the end of `sender`.
   void attach_sender(SrtSender& sender);
+  void record_acceptance(Instant now) { state_.acceptance_clock = now - get_time_origin(); }
 
   // Passes the payload on to the sender, at the next poll or once its anchor is known.
   void add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload);
@@ -58,6 +59,7 @@ class SrtGroupMember {
   void adopt_anchor(const PacketHeader& header);
   bool is_anchored(const PacketHeader& header) const;
   bool has_preferred_member(Instant now) const;
+  Duration get_base_delay() const;
   void create_anchor(const HeldPacket& packet);
   void push_anchor(const SrtGroupAnchor& anchor);
 

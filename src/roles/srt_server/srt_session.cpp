@@ -75,6 +75,7 @@ void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagr
 }
 
 void SrtSession::repeat_acceptance(Instant now) {
+  if (options_.group_member) options_.group_member->record_acceptance(now);
   const uint32_t group_id = options_.group_member ? options_.group_member->get_group_id() : 0;
   if (sender_ && !options_.call_terms)
     options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id, group_id);

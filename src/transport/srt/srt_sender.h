@@ -63,6 +63,7 @@ class SrtSender {
   const SrtSendCounters& get_counters() const { return buffer_.get_counters(); }
   // True once the receiver is known to have completed the handshake.
   bool has_peer_answered() const { return has_round_trip_; }
+  Duration get_one_way_delay() const { return buffer_.timing.one_way_delay; }
   // The timestamp of a payload with `due_time`, without a wrap.
   Duration get_stream_time(Instant due_time) const;
 
