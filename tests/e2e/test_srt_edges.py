@@ -202,8 +202,36 @@ def test_a_revocation_and_a_draining_edge_disconnect_only_their_callers(network,
         decoders["kept"].wait(timeout=3)
         assert time.monotonic() - stop_time > 3
     find_run(kept.datagrams, sent.datagrams)
-    assert read_client_totals(network, "kept")["gap_packets"] == 0
+    totals = read_client_totals(network, "kept")
+    assert (totals["gap_packets"], totals["gap_seconds"]) == (0, 0)
     assert read_client_totals(network, "stalled")["gap_packets"] > 0
+
+
+def test_records_blame_the_venue_for_a_short_restart_and_never_the_holder_for_a_stalled_edge(network, clip):
+    enable_srt(network)
+    network.start_nodes()
+    url = grant_urls(network, "holder")[0]
+    edge = get_edge(url)
+
+    def read_gaps():
+        options = ["--config", network.config_path, "--client", "holder", "--format", "json"]
+        return json.loads(run_feedrelay("report", *options).stdout)["gaps"]
+
+    with play_clip(network, clip), UdpRecorder() as received:
+        start_decoder(network, "decoder", "ffmpeg", url, received.port)
+        wait_for_datagrams([received], 100)
+        command = network.processes["publisher"].args[1:]
+        network.stop_process("publisher", signal.SIGKILL)
+        time.sleep(0.8)
+        network.start_process("publisher", *command)
+        wait_until(lambda: "venue" in [gap["cause"] for gap in read_gaps()], "the restart is recorded")
+        wait_for_datagrams([received], 300)
+        network.processes[edge].send_signal(signal.SIGSTOP)
+        time.sleep(2)
+        network.processes[edge].send_signal(signal.SIGCONT)
+        wait_until(lambda: any(gap["packets"] > 50 for gap in read_gaps()), "the stall is recorded")
+        wait_for_datagrams([received], 300)
+    assert not {gap["cause"] for gap in read_gaps()} & {"host", "output", "last_mile"}
 
 
 def read_output_states(network, edge):

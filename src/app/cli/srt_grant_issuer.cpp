@@ -30,6 +30,8 @@ Result<PreparedGrant> prepare_grant(const std::string& config_path, const Creden
   const Result<Authority> authority = load_authority(config_path);
   if (!authority) return tl::unexpected(authority.error());
   const Identity& identity = holder.get_identity();
+  if (identity.name.find("FEED") != std::string::npos)
+    return make_error("--name \"{}\" contains FEED, which is the placeholder in SRT URLs", identity.name);
   PreparedGrant grant;
   std::ranges::copy_if(config->nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
     return node.srt_address && node.region == identity.grant.region && !node.is_draining;

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kDrainTimeout = 5s;
 // An SRT caller moves only when it is disconnected. The rest of kDrainTimeout is for its final delivery report.
 constexpr Duration kSrtDrainTimeout = 4s;
+// An edge forwards delivery reports within 200 ms.
+constexpr Duration kSrtReportTime = 400ms;
 constexpr Duration kDrainCheckInterval = 20ms;
 // A restarted node has to be usable within 2 s.
 constexpr Duration kMaxReservationWait = 700ms;
@@ -99,7 +101,12 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
                  [this] { return create_summary(); }),
       drain_check_(get_worker_loop(),
                    [this](Instant now) {
-                     if (relay_.is_drained()) stop();
+                     if (!relay_.is_drained()) return now + kDrainCheckInterval;
+                     if (srt_ && !std::exchange(has_closed_srt_sessions_, true)) {
+                       srt_->close_sessions();
+                       return now + kSrtReportTime;
+                     }
+                     stop();
                      return now + kDrainCheckInterval;
                    }),
       drain_timeout_(control_loop_, [this](Instant) {

@@ -74,6 +74,7 @@ class RelayHost {
   std::atomic<bool> is_draining_by_config_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_config_current_ = true;
+  bool has_closed_srt_sessions_ = false;  // On worker 0.
 
   EventLoop control_loop_;
   std::jthread memory_reserver_;

@@ -22,7 +22,7 @@ class ReleaseBuffer {
         lead_(early_release ? early_release->lead : lead),
         lookahead_(lead_ + granularity),
         early_release_(early_release),
-        signal_(feed, listener, lookahead_) {
+        signal_(feed, listener, lookahead_, early_release ? early_release->lead : 0s) {
     feed.keeps_late_cut_packets = true;
   }
 

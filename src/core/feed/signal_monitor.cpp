@@ -15,7 +15,7 @@ constexpr Duration kMinPause = 100ms;
 }  // namespace
 
 void SignalMonitor::record_release(Instant now) {
-  signal_slot_ = now;
+  signal_slot_ = now + early_lead_;
   gap_time_ = kNever;
   set_signal(now, true);
   record_source_packet(now);
@@ -68,7 +68,9 @@ Instant SignalMonitor::poll(Instant now, const Epoch* epoch, Sequence next) {
     if (now - heartbeat_time_ > heartbeat_timeout) silence_end = std::min(silence_end, gap_time_);
   }
   if (silence_end > now) gap_time_ = kNever;
-  const Instant signal_deadline = update_signal(now, silence_end);
+  // A missing packet can arrive until its slot. But a successor is released early, and would hide the pause before it.
+  const Instant signal_deadline =
+      update_signal(now, silence_end, feed_.find_newest_epoch() != epoch ? early_lead_ : 0s);
   return std::min(signal_deadline, update_source(now, kSourceTimeout, is_silent && has_signal_));
 }
 
@@ -97,10 +99,10 @@ Instant SignalMonitor::find_silence_end(const Epoch& epoch, Sequence next) {
   return !pauses_.empty() && pauses_.front().end == next ? pauses_.front().last_slot : kLongAgo;
 }
 
-Instant SignalMonitor::update_signal(Instant now, Instant silence_end) {
+Instant SignalMonitor::update_signal(Instant now, Instant silence_end, Duration lead) {
   // A cut may retract the proof for the slots that are ahead.
   signal_slot_ = std::max(signal_slot_, std::min(silence_end, now));
-  const Instant timeout = std::max(signal_slot_, silence_end) + kSignalTimeout;
+  const Instant timeout = std::max(signal_slot_, silence_end) + kSignalTimeout - lead;
   if (now >= timeout) {
     set_signal(now, false);
   } else if (silence_end > now + lookahead_) {

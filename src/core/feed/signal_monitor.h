@@ -12,8 +12,9 @@ namespace feedrelay {
 // it. The signal is lost after a timeout without such a slot. Only the same proof makes the encoder count as silent.
 class SignalMonitor {
  public:
-  SignalMonitor(const Feed& feed, ReleaseListener& listener, Duration lookahead)
-      : feed_(feed), listener_(listener), lookahead_(lookahead) {}
+  // `early_lead` is that of an EarlyRelease.
+  SignalMonitor(const Feed& feed, ReleaseListener& listener, Duration lookahead, Duration early_lead = {})
+      : feed_(feed), listener_(listener), lookahead_(lookahead), early_lead_(early_lead) {}
 
   bool has_signal() const { return has_signal_; }
 
@@ -38,7 +39,7 @@ class SignalMonitor {
 
   void record_heartbeat(Instant now, const Epoch& epoch);
   Instant find_silence_end(const Epoch& epoch, Sequence next);
-  Instant update_signal(Instant now, Instant silence_end);
+  Instant update_signal(Instant now, Instant silence_end, Duration lead = {});
   Instant update_source(Instant now, Duration timeout, bool is_silent);
   void record_source_packet(Instant now);
   void set_signal(Instant now, bool has_signal);
@@ -46,6 +47,7 @@ class SignalMonitor {
   const Feed& feed_;
   ReleaseListener& listener_;
   Duration lookahead_;
+  Duration early_lead_;
   std::deque<Pause> pauses_;  // In the current epoch, oldest first.
   Pause newest_pause_;        // Up to the newest heartbeat.
   WallTime heartbeat_;

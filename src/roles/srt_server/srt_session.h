@@ -59,6 +59,7 @@ class SrtSession final : private SubscriberListener {
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   OutputLosses get_output_losses() const override;
+  bool is_inside_edge() const override { return true; }
   void accept_caller(Instant now);
   void update_deadline();
 

@@ -341,6 +341,8 @@ bool DeliveryReporter::is_summarizing(Instant now) const {
 
 void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count) {
   if (acceptance_time_ == kNever) return;
+  if (listener_.is_inside_edge() && is_reception_fault(cause.state) && cause.reason.empty())
+    cause.state = DeliveryState::kNetwork;
   if ((current_.state != cause.state || current_.reason != cause.reason) && !is_summarizing(now)) {
     // The packets were due from the edge of one delay ago, whichever the subscriber has tried since.
     const bool is_link_fault = cause.state == DeliveryState::kNetwork || cause.state == DeliveryState::kLastMile;

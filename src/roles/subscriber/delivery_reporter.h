@@ -26,6 +26,8 @@ struct OutputLosses {
 class OutputListener : public SuspensionListener {
  public:
   virtual OutputLosses get_output_losses() const { return {}; }
+  // True if the subscriber runs inside an edge, so that its host and its link are the network's.
+  virtual bool is_inside_edge() const { return false; }
   // For DeliveryReport::host_id.
   virtual uint32_t get_host_id() const { return 0; }
 };

@@ -56,6 +56,8 @@ void SrtSendBuffer::acknowledge(Instant arrival_time, int64_t end_index, std::op
     has_acknowledgement_ = true;
     if (is_in_doubt && arrival_time - timing.one_way_delay > entry.due_time)
       count_loss(entry, counters_.unconfirmed_payloads);
+    if (entry.offset + entry.size == entry.payload->size() && last_lost_payload_ != entry.payload_number)
+      count_unwritten(entry, -1);
   }
 }
 
@@ -128,7 +130,6 @@ void SrtSendBuffer::take_transmissions(Instant now, size_t max_count, std::optio
     entry.key = key;
     next_index_ = index + 1;
     ++counters_.sent_packets;
-    if (entry.offset + entry.size == entry.payload->size()) count_unwritten(entry, -1);
     repair_credit_ = std::min(repair_credit_ + 1, kMaxRepairCredit);
     output.push_back({&sent_.emplace_back(std::move(entry))});
   }
@@ -187,7 +188,6 @@ void SrtSendBuffer::queue_repair(Entry& entry) {
 void SrtSendBuffer::count_loss(const Entry& entry, uint64_t& counter) {
   if (std::exchange(last_lost_payload_, entry.payload_number) == entry.payload_number) return;
   ++counter;
-  if (entry.send_count > 0) count_unwritten(entry, 1);
 }
 
 void SrtSendBuffer::count_unwritten(const Entry& entry, int change) {

@@ -22,7 +22,7 @@ struct SrtSendCounters {
   uint64_t late_payloads = 0;         // Not sent, because this host ran too late.
   uint64_t blocked_payloads = 0;      // Not sent, because the receiver took no more.
   uint64_t unconfirmed_payloads = 0;  // Sent, and not acknowledged in time.
-  // Those three, and the payloads that wait for their first transmission.
+  // Those three, and the payloads that are not acknowledged yet.
   uint64_t unwritten_payloads = 0;
   uint64_t unwritten_bytes = 0;
 };
