@@ -6,6 +6,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 
 - [One exchange for loss, failover and joins](repair-protocol.md)
 - [Receiver credit, and the order of a site's feeds](receiver-credit.md)
+- [Dividing a short site's rate by slack](site-slack.md)
 - [Range requests](ranges.md)
 - [Bonding modes, path damping and report suppression](bonding-and-damping.md)
 - [Short queues on narrow backbone paths](short-queues.md)

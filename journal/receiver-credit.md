@@ -61,10 +61,4 @@ A real `subscribe` behind `tbf`, in one run each: at 93% for 35 s, seven feeds h
 | `CatchUpPacer` | `edge-cut-on-narrow-access-link` failed 6 of 50 seeds in place of 1. Seven other scenarios did not get worse. It acts before the first report, and on queues too short for credit |
 | `EdgeFallback` | No change in four seeds of `lossy-sites-spread-over-edges`. It stays, because it also returns healthy subscribers to their edges ([fan-out](fan-out.md#moves-that-were-never-undone)), which credit does not, and which only a large run can check |
 
-## Open
-
-- A host that releases late but reads all of its input shows no lag, so nothing is suspended (`scenarios/shortage/site-short-of-cpu.toml`).
-  Late releases alone are no evidence: a hypervisor's stalls cause them too, and suspensions would not end those.
-- Behind a short queue, the search that rules out the edges runs under heavy loss, and can cost the first feeds packets.
-- A suspended feed stops at its first hole, so a later one can play on for up to 2 s.
-- With a delay of 1.5 s and 30% of the capacity, the measurement is too short, and too many feeds are suspended.
+The rules of the site have since been [replaced](site-slack.md).
