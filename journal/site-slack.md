@@ -28,9 +28,16 @@ On 150 fresh shortages, which include queues of 3 s and links of 1.4 times the f
 |---|---|---|---|---|
 | Before | 40 | 128,570 | 3,368,490 | 8 runs |
 | After | 9 | 22,918 | 2,994,876 | 6 runs |
+| With the fixes below | 7 | 15,174 | 2,966,256 | 5 runs |
 
 `site-stays-behind` passes 20 fresh seeds without a suspension. With up to three of four edges choked, 60 runs miss nothing, as before.
-Sites with heavy random loss, jitter or a longer route are worse: 5 of 40 runs fail with 83,388 missed, against 4 with 20,182.
+
+Two regressions showed only in further runs:
+
+| Case | Before | At first | Fixed |
+|---|---|---|---|
+| 100 sites with random loss of 10 to 30%, 150 ms of jitter or a longer route. A queue now has to stand for 125 ms | 10 failed, 106,843 missed | 11, 152,456 | 10, 106,035 |
+| `bonded-site-shortage`. Each path had got the whole granted rate | 0 of 8 failed | 8 of 8 | 0 of 8 |
 
 ## The host
 
@@ -57,4 +64,3 @@ The load generator's threads serve many sites, so `feedrelay-lab run` does not u
 - Each trial of one more feed can cost the first ones a stall. A longer interval would resume them later than a delay after the shortage.
 - Until its feeds have searched for half a delay, a site behind a short queue grants no rates. Most remaining failures start there.
 - With 30% random loss the site still lowers its rate too far.
-- Each path of a bonded site gets the whole granted rate.

@@ -35,7 +35,11 @@ void CapacityProbe::add_sample(const Sample& sample, Duration round_trip) {
   const double loss = lost_bytes / std::max(received_bytes + lost_bytes, 1.0);
   arrival_rate_ = {received_bytes / to_seconds(sample.time - first.time)};
   min_losses_[1] = std::min(min_losses_[1], loss);
-  const bool is_congested = loss > random_loss_ + kCongestionLoss || sample.queue_delay > kCongestionQueueDelay;
+  // Jitter delays only some messages.
+  const bool has_queue = std::ranges::all_of(samples_, [&](const Sample& other) {
+    return sample.time - other.time > kWindow / 2 || other.queue_delay > kCongestionQueueDelay;
+  });
+  const bool is_congested = has_queue || loss > random_loss_ + kCongestionLoss;
   if (is_congested && sample.time - cycle_start_ >= kMinCycleDuration + round_trip) start_cycle(sample.time);
 }
 

@@ -35,6 +35,7 @@ class CreditIssuer {
   Duration get_usual_delay() const { return std::max(foreign_delay_, earlier_min_delays_[0]); }
   // As of the last progress message.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
+  DataRate get_drain_rate() const { return drain_rate_; }
   // For the next report. nullopt is unlimited.
   const std::optional<Credit>& get_credit() const { return credit_; }
 

@@ -402,11 +402,27 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   min_round_trip_ = std::min(min_round_trip_, sample);
 }
 
+// The paths that are heard share the site's rate as they have carried it. An idle one gets a little, and so can take
+// over.
+DataRate LinkReceiver::get_site_rate(Instant now, const InboundPath& path) const {
+  if (site_rate_ >= kUnlimitedRate) return site_rate_;
+  const auto get_weight = [&](const InboundPath& other) {
+    return other.credit_issuer.get_drain_rate() + site_rate_ * 0.05 + DataRate{1};
+  };
+  DataRate total_weight;
+  for (const InboundPath& other : paths_) {
+    if (other.last_progress && now - other.last_progress->receive_time < get_failure_timeout(delay_))
+      total_weight += get_weight(other);
+  }
+  return site_rate_ * (get_weight(path) / total_weight);
+}
+
 // A relay's socket also queues handshakes and reports, which less media would not shorten. It sheds load instead.
 void LinkReceiver::issue_credit(Instant now, InboundPath& path, const LinkProgress& progress) {
   const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_ ? network_->get_receive_wait() : 0s;
   const Duration queue_delay = std::max<Duration>(path.queue_delay - relay_wait, 0s);
-  path.credit_issuer.receive_progress(now, progress, {queue_delay, delay_, demand_, get_lag(), site_rate_});
+  path.credit_issuer.receive_progress(now, progress,
+                                      {queue_delay, delay_, demand_, get_lag(), get_site_rate(now, path)});
 }
 
 bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message) {

@@ -46,7 +46,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // While `is_limited`, and for a failure timeout afterwards, this end takes less than its feeds need. Their lag and
   // their loss then do not count against the link.
   void set_receiver_limited(Instant now, bool is_limited);
-  // Limits the credit of each path.
+  // Limits the credit of all paths together.
   void set_site_rate(DataRate rate) { site_rate_ = rate; }
   // How many pulls have begun, changed or ended since the last call.
   size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
@@ -136,6 +136,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   InboundPath& record_arrival(Instant now, size_t path_index);
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);
   void measure_path(Instant now, size_t path_index, const LinkProgress& progress);
+  DataRate get_site_rate(Instant now, const InboundPath& path) const;
   void issue_credit(Instant now, InboundPath& path, const LinkProgress& progress);
   size_t remove_impossible_epochs(Instant now, FeedProgress& progress);
   std::optional<FeedRequest> apply_progress(Instant now, const FeedProgress& progress, Instant send_time,
