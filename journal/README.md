@@ -24,6 +24,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 
 - [Placement, the regional budget and failover](admission.md)
 - [Choosing upstreams](failover.md)
+- [Ordered parents, and one search budget](ordered-parents.md)
 - [A subscriber's search for an edge](edge-search.md)
 - [An impaired gateway on narrow paths](gateway-withdrawal.md)
 - [The end of an outage](outage-recovery.md)
