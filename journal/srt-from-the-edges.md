@@ -15,7 +15,11 @@ it off the air. libsrt sends 16 to 40 streams per core, and all members of its g
 
 The price is a TLS handshake with itself, about 2 ms per join. In the first surge test, 1,000 callers on one core kept the
 edge at 124 callers and 75 to 100% CPU: the handshakes made it look saturated, and refused callers retried each second.
-Joins are now paced before any key derivation.
+Joins are now paced before any key derivation, and the same core admits 812 callers in 10 s. Both runs shared the host
+with other work, the first one more so.
+
+A model-run test found that a hosted subscriber's records need care. It blamed a stalled edge on the holder's host, and
+the early release hid a publisher's restart of under 1.3 s, because the next epoch was released before the signal timed out.
 
 ## How an edge learns a passphrase
 
@@ -36,12 +40,20 @@ Joins are now paced before any key derivation.
 - libsrt notices a timestamp wrap only from packets that it outputs within 30 s before it and 30 to 60 s after it. A silent
   feed cannot supply them, so the edge disconnects the caller then. This is read in its source, not tested against it.
 
+## Speed
+
+The first measurement met the target of 150 streams per core, so nothing is tuned yet: 181 (150 to 222), against 22 for
+libsrt 1.5.7. With GRO at the callers it is 366, so half of the time is the kernel's segmentation on loopback.
+
 ## Groups
 
 Stateless numbering fails: the caller fixes the first sequence number, and closes at a jump beyond its buffer, so a
 returning member cannot derive the offset. The edges therefore exchange anchors. Timestamps are part of the anchor,
 because the caller drops a packet if another member's successor is due first, even by a microsecond. The group ID is
 random and agreed, not derived, so that edges without contact cannot both be members.
+
+The first version stamped with the one-way delay of the member that chose the anchor. The output was 15 ms early when the
+nearer member's acceptance had set the caller's time base. The members now compare their acceptances' arrival times.
 
 A libsrt 1.5.7 caller with bonding, 3% loss, round trips of 20 and 50 ms, and three edge crashes with returns:
 

@@ -292,6 +292,15 @@ def test_check_names_the_fault_of_an_output(network, url, expected_error):
     assert expected_error in run_feedrelay("check", "--config", network.config_path, expected_status=2).stderr
 
 
+def test_check_warns_of_an_output_without_an_srt_grant(network):
+    enable_srt(network)
+    with open(network.config_path, "a") as config:
+        config.write('\n[[outputs]]\nclient = "holder"\nfeed = "feed-0"\nurls = ["srt://127.0.0.1:9000"]\n')
+    assert "grant --srt --name holder" in run_feedrelay("check", "--config", network.config_path).stderr
+    grant_urls(network, "holder")
+    assert "grant --srt" not in run_feedrelay("check", "--config", network.config_path).stderr
+
+
 def test_grant_needs_an_edge_with_an_srt_address(network):
     options = ["--name", "holder", "--srt", "--region", "west", "--feeds", "*", "--output", network.directory / "urls"]
     result = run_feedrelay("grant", "--config", network.config_path, *options, expected_status=2)

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <map>
 
 #include "app/cli/command.h"
@@ -40,6 +41,17 @@ void warn_of_adjacent_archives(const NetworkConfig& config) {
   }
 }
 
+void warn_of_outputs_without_grant(const NetworkConfig& config) {
+  for (const OutputConfig& output : config.outputs) {
+    const auto is_grant = [&](const Revocation& entry) {
+      return !entry.srt_grant.empty() && entry.name == output.client;
+    };
+    if (std::ranges::none_of(config.revocations, is_grant))
+      spdlog::warn("{} is not called until `feedrelay grant --srt --name {}`", output.address.to_string(),
+                   output.client);
+  }
+}
+
 Result<std::string> describe_file(const CheckOptions& options) {
   if (options.profile_path) {
     return load_profile(*options.profile_path)
@@ -50,6 +62,7 @@ Result<std::string> describe_file(const CheckOptions& options) {
   if (!config) return tl::unexpected(config.error());
   if (!options.node_name) {
     warn_of_adjacent_archives(*config);
+    warn_of_outputs_without_grant(*config);
     return format_network_config(*config);
   }
   if (config->find_node(*options.node_name) == nullptr) {
