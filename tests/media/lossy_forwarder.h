@@ -26,7 +26,8 @@ class LossyForwarder {
   std::atomic<uint16_t> target_port;
   std::atomic<bool> is_cut = false;
   std::atomic<size_t> max_datagram_bytes = SIZE_MAX;
-  std::atomic<int> dropped_last_byte = -1;  // Datagrams of over 1,000 bytes that end with this byte are dropped.
+  std::atomic<int> dropped_last_byte = -1;       // Datagrams that end with this byte are dropped,
+  std::atomic<size_t> min_dropped_bytes = 1001;  // unless they are smaller than this.
   std::atomic<size_t> drop_count = 0;
 
  private:
@@ -39,7 +40,7 @@ class LossyForwarder {
       UdpSendCounters counters;
       for (const Datagram& datagram : datagrams) {
         if (is_cut || datagram.get_size() > max_datagram_bytes ||
-            (datagram.get_size() > 1000 && datagram.tag[kTagBytes - 1] == dropped_last_byte)) {
+            (datagram.get_size() >= min_dropped_bytes && datagram.tag[kTagBytes - 1] == dropped_last_byte)) {
           ++drop_count;
           continue;
         }

@@ -8,6 +8,7 @@
 #include "media/common/fan_out_output.h"
 #include "media/common/release_stamper.h"
 #include "media/srt/srt_connector.h"
+#include "media/srt/srt_fragments.h"
 #include "platform/clock.h"
 
 namespace feedrelay {
@@ -17,19 +18,6 @@ constexpr size_t kMaxMessagesPerRead = 256;
 constexpr Duration kFinishTimeout = 2s;
 // For a decoder that is short of CPU time to read the last packets of a replay.
 constexpr Duration kDecoderReadTime = 500ms;
-// Message numbers have 26 bits and skip 0.
-constexpr int32_t kMessageNumberCount = (1 << 26) - 1;
-constexpr uint32_t kSequenceMask = INT32_MAX;
-
-// Unlike libsrt's statistics, the numbers also show what a full buffer refused. Each kind alone overstates a loss: a
-// message may have several sequence numbers, and FEC gives every packet that it rebuilds the message number 1.
-uint32_t count_skipped_messages(const SRT_MSGCTRL& previous, const SRT_MSGCTRL& next) {
-  const auto by_message =
-      static_cast<uint32_t>((next.msgno - previous.msgno - 1 + kMessageNumberCount) % kMessageNumberCount);
-  const uint32_t by_sequence =
-      (static_cast<uint32_t>(next.pktseq) - static_cast<uint32_t>(previous.pktseq) - 1) & kSequenceMask;
-  return std::min(by_message, by_sequence);
-}
 
 // A packet's arrival time is when libsrt has it due, so the sender's spacing is kept and its link's jitter is not.
 class SrtInput final : public Input {
@@ -61,7 +49,12 @@ class SrtInput final : public Input {
     while (packets.size() < kMaxMessagesPerRead) {
       SRT_MSGCTRL control = srt_msgctrl_default;
       const int size = srt_recvmsg2(peer, message.data(), message.size(), &control);
-      if (size <= 0 || !connector_->get_peers().select_source(peer, static_cast<size_t>(size))) break;
+      if (size <= 0 || !connector_->get_peers().select_source(peer)) break;
+      if (peer != peer_) start_connection(peer);
+      std::optional<SrtMessageJoiner::Message> joined =
+          joiner_->add_packet(control, {reinterpret_cast<const uint8_t*>(message.data()), static_cast<size_t>(size)});
+      if (!joined) continue;
+      connector_->get_peers().add_read_message(peer, joined->payload.size());
       // On receiving, srctime is when the message was due, on libsrt's clock.
       const Duration age = std::chrono::microseconds(control.srctime > 0 ? srt_time_now() - control.srctime : 0);
       const Instant now = read_monotonic_clock();
@@ -70,13 +63,10 @@ class SrtInput final : public Input {
       const bool is_overdue =
           control.srctime == 0 && stamper_.is_catching_up(now) && srt_getsockstate(peer) != SRTS_CONNECTED;
       const Instant due_time = is_overdue ? stamper_.get_last_arrival_time() : now - age;
-      const bool is_new_peer = peer != peer_;
-      if (is_new_peer) start_connection(peer);
       InputPacket& packet = packets.emplace_back();
-      packet.payload.assign(message.begin(), message.begin() + size);
-      packet.lost_count = count_skipped_messages(last_control_, control);
-      last_control_ = control;
-      stamper_.stamp_packet(now, due_time, is_new_peer || packet.lost_count > 0, packet);
+      packet.payload = std::move(joined->payload);
+      packet.lost_count = joined->lost_count;
+      stamper_.stamp_packet(now, due_time, std::exchange(is_new_peer_, false) || packet.lost_count > 0, packet);
     }
     const size_t count = packets.size();
     poster_.post_packets(std::move(packets));
@@ -87,11 +77,13 @@ class SrtInput final : public Input {
   void start_connection(SRTSOCKET peer) {
     if (std::exchange(peer_, peer) != SRT_INVALID_SOCK)
       poster_.post_unknown_loss("the SRT encoder has connected again, and what it had in between has no numbers");
-    last_control_ = {.pktseq = get_srt_socket_value(peer, SRTO_ISN) - 1, .msgno = 0};
+    joiner_.emplace(peer);
+    is_new_peer_ = true;
   }
 
   SRTSOCKET peer_ = SRT_INVALID_SOCK;  // Of the last message.
-  SRT_MSGCTRL last_control_{};
+  bool is_new_peer_ = false;           // No message of peer_ is complete yet.
+  std::optional<SrtMessageJoiner> joiner_;
   PacketPoster poster_;
   ReleaseStamper stamper_;
   std::unique_ptr<SrtConnector> connector_;

@@ -16,10 +16,6 @@ namespace {
 // A decoder acknowledges every 10 ms. This covers the first round trip too.
 constexpr Duration kAcknowledgementTimeout = 1s;
 constexpr double kHeaderBytes = kSrtHeaderBytes;
-// Below this MSS, a sender splits the largest live messages into several packets.
-constexpr int32_t kUnfragmentedMssBytes = 1500;
-// How long libsrt's own thread may take to skip a missing packet.
-constexpr Duration kReleaseTimeout = 100ms;
 
 // pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
 uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {
@@ -100,18 +96,20 @@ void SrtPeers::update_peers(Instant now) {
   });
 }
 
-bool SrtPeers::select_source(SRTSOCKET socket, size_t message_bytes) {
+bool SrtPeers::select_source(SRTSOCKET socket) {
   if (socket != source_) {
     if (find_sending_primary() != nullptr) return false;
     const SRTSOCKET previous_source = std::exchange(source_, socket);
     remove_peers([&](const Peer& peer) { return peer.socket == previous_source; });
   }
+  return true;
+}
+
+void SrtPeers::add_read_message(SRTSOCKET socket, size_t message_bytes) {
   if (const auto peer = std::ranges::find(peers_, socket, &Peer::socket); peer != peers_.end()) {
     peer->read_bytes += static_cast<double>(message_bytes);
     ++peer->read_count;
-    peer->read_time = read_monotonic_clock();
   }
-  return true;
 }
 
 void SrtPeers::add_sent_message(SRTSOCKET socket, Instant timestamp, size_t packet_count) {
@@ -173,10 +171,7 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
       static_cast<double>(stats.byteRecvUniqueTotal) - kHeaderBytes * static_cast<double>(stats.pktRecvUniqueTotal);
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
-  if (is_input) {
-    if (is_blocked_by_fragment(now, peer)) peer.removal_time = now;
-    return;
-  }
+  if (is_input) return;
   const uint64_t sender_drop_count = count_dropped_packets(stats);
   peer.drop_estimator.update_count(read_monotonic_clock(),
                                    {.unacknowledged_count = unacknowledged_count,
@@ -191,24 +186,6 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   const uint64_t possible_count = may_drop ? peer.drop_estimator.get_possible_count() : 0;
   possible_drop_count_ += possible_count - std::exchange(peer.drop_bounds.possible_count, possible_count);
   if (may_drop && peer.drop_estimator.has_possible_drop()) has_possible_drop_ = true;
-}
-
-// libsrt skips a missing packet, but neither releases nor drops the other packets of its message. The connection then
-// receives and acknowledges, and yields no message again.
-bool SrtPeers::is_blocked_by_fragment(Instant now, Peer& peer) const {
-  peer.read_timer.update_silence(now, peer.read_time);
-  if (!peer.read_timer.has_expired(kReleaseTimeout)) return false;
-  const int32_t mss_bytes = get_srt_socket_value(peer.socket, SRTO_MSS);
-  SRT_TRACEBSTATS stats{};
-  if (mss_bytes >= kUnfragmentedMssBytes || get_srt_socket_value(peer.socket, SRTO_TLPKTDROP) == 0 ||
-      srt_bistats(peer.socket, &stats, 0, 1) != 0 || stats.msRcvTsbPdDelay == 0 ||
-      std::chrono::milliseconds(stats.msRcvBuf - stats.msRcvTsbPdDelay) <= kReleaseTimeout)
-    return false;
-  spdlog::warn(
-      "{}: closing the connection to {}, because libsrt cannot continue after the loss of a part of a message; with "
-      "mss={}, set the encoder's packet size to at most {} bytes",
-      name_, peer.address.to_string(), mss_bytes, mss_bytes - kSrtHeaderBytes);
-  return true;
 }
 
 void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {

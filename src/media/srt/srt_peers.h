@@ -15,7 +15,6 @@
 
 #include "core/base/units.h"
 #include "media/common/output.h"
-#include "media/common/silence_timer.h"
 #include "media/srt/srt_drop_estimator.h"
 #include "media/srt/srt_options.h"
 #include "media/srt/srt_socket.h"
@@ -35,7 +34,8 @@ class SrtPeers {
   void add_peer(Instant now, SRTSOCKET socket, const SocketAddress& address);
   void update_peers(Instant now);
   // Makes `socket`, which has released a message, the input's source. Returns false if another source is live.
-  bool select_source(SRTSOCKET socket, size_t message_bytes);
+  bool select_source(SRTSOCKET socket);
+  void add_read_message(SRTSOCKET socket, size_t message_bytes);
   // Returns how many messages of sources were removed unread since the last call. When a connection ends, libsrt
   // releases nothing that is behind a missing packet.
   uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
@@ -77,8 +77,6 @@ class SrtPeers {
     double received_bytes = 0;  // Of payloads.
     double read_bytes = 0;
     double read_count = 0;
-    Instant read_time;  // Of the last message, or of the connection.
-    SilenceTimer read_timer;
     SrtDropEstimator drop_estimator;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
@@ -88,7 +86,6 @@ class SrtPeers {
   };
 
   void update_peer(Instant now, Peer& peer);
-  bool is_blocked_by_fragment(Instant now, Peer& peer) const;
   std::vector<Instant> take_sent_timestamps(SRTSOCKET socket);
   void update_dropped_count(Peer& peer, uint64_t total_count);
   const Peer* find_sending_primary() const;

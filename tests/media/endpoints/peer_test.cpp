@@ -291,26 +291,41 @@ TEST(SrtInput, CountsTheLostFirstMessagesOfAConnection) {
   EXPECT_EQ(recorder.lost_count, 2);
 }
 
-// Each message is two packets, of 1,056 and 260 bytes. The forwarder drops the first of one message.
-void expect_recovery_from_lost_fragment(bool is_input_listener) {
+// A message of 1,316 bytes has two packets with an MSS of 1,100, and three with 600. Every transmission of the packet
+// that ends at `lost_offset` of message 9 is dropped.
+void expect_fragment_loss(bool is_input_listener, std::string_view query, size_t lost_offset, bool is_repaired) {
+  SCOPED_TRACE(fmt::format("{}, lost_offset={}", query, lost_offset));
   const uint16_t port = find_free_port();
   LossyForwarder forwarder(port);
   forwarder.dropped_last_byte = 1;
-  const std::string listener_url = format_srt_url(port, "mode=listener&mss=1100");
+  forwarder.min_dropped_bytes = 200;
+  const std::string listener_url = format_srt_url(port, fmt::format("mode=listener&latency=500&{}", query));
   const std::string caller_url = format_srt_url(forwarder.get_port(), "");
   InputRecorder recorder(is_input_listener ? listener_url : caller_url);
   const std::unique_ptr<Output> output = open_test_output(is_input_listener ? caller_url : listener_url);
-  ASSERT_TRUE(send_until_received(*output, Buffer(1316, 2), recorder));
-  ASSERT_EQ(write_payloads(*output, {Buffer(1316, 1)}), 1);
-  ASSERT_TRUE(send_until_received(*output, Buffer(1316, 3), recorder));
+  ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
+  std::vector<Buffer> payloads;
+  for (uint8_t index = 0; index < 20; ++index) payloads.emplace_back(1316, 2 * index + 2);
+  payloads[9][lost_offset] = 1;
+  ASSERT_EQ(write_payloads(*output, payloads), payloads.size());
+  if (!is_repaired) payloads.erase(payloads.begin() + 9);
+  ASSERT_TRUE(recorder.wait_for_packets(payloads.size()));
   EXPECT_GT(forwarder.drop_count, 0);
-  EXPECT_GT(recorder.lost_count, 0);
-  EXPECT_EQ(recorder.unknown_loss_count, 1);
+  EXPECT_EQ(recorder.payloads, payloads);
+  EXPECT_EQ(recorder.lost_count, is_repaired ? 0 : 1);
+  EXPECT_EQ(recorder.unknown_loss_count, 0);
 }
 
-TEST(SrtInput, AListenerContinuesAfterTheLossOfAPartOfAMessage) { expect_recovery_from_lost_fragment(true); }
+TEST(SrtInput, AListenerContinuesAfterTheLossOfAPartOfAMessage) {
+  for (const size_t lost_offset : {555, 1111, 1315}) expect_fragment_loss(true, "mss=600", lost_offset, false);
+}
 
-TEST(SrtInput, ACallerContinuesAfterTheLossOfAPartOfAMessage) { expect_recovery_from_lost_fragment(false); }
+TEST(SrtInput, ACallerContinuesAfterTheLossOfAPartOfAMessage) { expect_fragment_loss(false, "mss=1100", 1055, false); }
+
+TEST(SrtInput, JoinsAPartOfAMessageThatFecRebuilds) {
+  for (const size_t lost_offset : {1055, 1315})
+    expect_fragment_loss(true, "mss=1100&packetfilter=fec,cols:4,arq:never", lost_offset, true);
+}
 
 TEST(SrtOutput, SendsATransportStreamInMessagesThatFitASmallMss) {
   const uint16_t port = find_free_port();
