@@ -27,6 +27,20 @@ clear enough, so the planned comparison on 2,000 sweep seeds and 60 of each fami
 The search stays, and degrades to ordered parents as one token bucket per node empties. A feed has one hedge in place of up to three.
 [docs/architecture.md](../docs/architecture.md#routing) has the rules.
 
+Each scenario ran once. The new build also has other changes, to sites and to the uplink meter.
+
+| Scenarios | Packets checked | At `bf2144f`: failed | Missed | With the bucket: failed | Missed |
+|---|---|---|---|---|---|
+| Sweep seeds 9,100,000 to 9,101,499, which guided nothing | 44.5 million | 5 of 1,500 | 2,224 | 8 | 15,539 |
+| The 180 above, which guided some rules, and 100 each of `failed-edges` and `impaired-edges` | 28.4 million | 2 of 380 | 404 | 1 | 3 |
+| 15 gateways and 48 feeds, with one fault each: kills, cuts, chokes, loss and stalls | 3.1 million | 0 of 18 | 0 | 0 | 0 |
+
+In the last row, the worst 2 s of backbone overhead are 1.46 without a fault and up to 2.41 with one (1.48 and 2.37 before).
+
+**The sweep did not improve.** Two of its eight failures also fail at `bf2144f`, and two more without the bucket. Of the other four, seed 9101046 is an edge's
+`uplink_saturated`, and 9101073 a gap of 87 packets. In 9100807 and 9101401 a gateway sheds as `cpu_saturated` in a run with exhausted buckets. None was traced. A suspect for the last two: a gateway that
+was short of CPU time used to pass queries along link state only, and that rule is gone.
+
 ## What failed
 
 The sensitive set below is 14 scenarios that some variant had failed, with 8 seeds each. The old code fails 34 of those 112.
@@ -63,6 +77,7 @@ Seeds 1000 to 1017 guided these rules, and each row adds to those above it.
 | A node says so until the feed is on time, not only while many feeds search (alone: 11,681) | 2 | 1,267 |
 | Behind such a node, a link that delivers is left only while the margin falls | 0 | 0 |
 
+- **A lasting lag** pauses a subscriber's search for further edges, as it pauses its hedge. This was not measured alone.
 - **Detours.** In `choked-ingest`, a gateway at the venue moved to another region on a stale offer, which was a loop. A detour is now rated no better than a
   gateway on it that the node reaches directly. The failure rate hardly changed: 1 of 12 seeds, against 2 of 18.
 - **A backlog excused any lag.** In `flapping-gateway-on-narrow-paths`, a gateway lost 1.6 s of margin on one hole without a search. A gateway's link with a
@@ -75,6 +90,8 @@ Seeds 1000 to 1017 guided these rules, and each row adds to those above it.
   the standby had been ruled out for 2 s, probably by its trains. The simulator keeps the order of packets under jitter, so it does not show this. No fix was tried.
 - A gateway still sends a feed to 16 edges before a sibling takes the next group. That is the degree of a tree, and the same rule at any
   size; [fan-out.md](fan-out.md) has the cost of spreading earlier.
+- The probe budget has a least interval, so it first binds at 7 gateways and 49 edges.
+- The code is no shorter: the rules above took the place of what was deleted.
 - The bound of one more copy holds for each node. Several gateways of a region can still fetch a feed across the backbone at once.
 - `one-narrow-detour-left` still fails on nearly every seed. In the trace, one gateway made four choices in turn within 1.2 s, and
   three of them failed after it had made them. More hedges did not help either: the old code fails 7 of 8.
