@@ -2,6 +2,23 @@
 
 All figures are from the simulator.
 
+## Outcome
+
+Neither design is in the product. The hybrid below (`cb27877`, with one later fix in `b8f4dc6`) failed more often than the search on all five sets
+that had not guided it, so it was reverted. The size thresholds are therefore still there.
+
+| Failed scenarios; packets missed | Search | Hybrid |
+|---|---|---|
+| 1,500 sweep seeds | 5 | 8 |
+| 96 CPU shortages of all ingests, in three variants | 14 | 25 |
+| 180 random CPU shortages | 29; 14,319 | 31; 33,315 |
+| 160 shortages of the edges' uplinks | 26; 25,429 | 32; 25,274 |
+| 80 of those beside policed sites | 32; 47,338 | 33; 59,421 |
+
+One cause is known: a gateway that passed a query on no longer asked an overloaded ingest, which took one variant from 2 to 16 failures of 36 seeds.
+The later fix ends that. Turning eight other new rules off, one at a time, did not restore the other two variants. Still untried are the single hedge and the rule for
+a node that is short of CPU time. The rest of this entry describes the hybrid.
+
 ## Problem
 
 The search of [ranges.md](ranges.md) had gained a suppressor for each collapse: *busy*, *damped*, `ChurnLimiter`, two

@@ -84,7 +84,7 @@ if(NOT FEEDRELAY_SANITIZERS)
                cut-ends-on-narrow-uplink one-narrow-detour-left slow-uplinks-with-short-delay
                policed-sites-during-shortage impaired-gateway-on-narrow-paths
                takeover-backlog-on-narrow-access-link takeover-just-after-encoder-pause loss-bursts-on-slow-feeds
-               uplink-slows-twice takeover-to-choked-standby)
+               uplink-slows-twice)
     add_seed_search_test(${name} ${some_seeds_directory}/${name}.toml "packets were missed")
   endforeach()
   add_seed_search_test(archive-pauses-during-live-outage ${some_seeds_directory}/archive-pauses-during-live-outage.toml

@@ -33,8 +33,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace feedrelay;
   FuzzedDataProvider input(data, size);
   TestRelay relay;
-  SearchBudget budget;
-  RangeScheduler scheduler(relay.feed, {.own_key = make_node_key("relay")}, budget);
+  RangeScheduler scheduler(relay.feed, {.own_key = make_node_key("relay")});
   const SourceCandidate candidate{&relay.upstream};
   TestRelay::Downstream& node = relay.add_downstream(true);
   for (int step = 0; step < 32 && input.remaining_bytes() > 0; ++step) {

@@ -13,7 +13,7 @@ constexpr uint32_t kOceanCost = 100;
 constexpr uint32_t kEntryRankCost = 5;
 constexpr uint32_t kUnreachable = UINT32_MAX / 2;
 constexpr Duration kStateLifetime = 2s;
-constexpr size_t kForwarderCount = 3;
+constexpr size_t kMinForwarderCount = 2;
 
 }  // namespace
 
@@ -87,15 +87,17 @@ bool LinkStateTable::has_link(NodeKey source, NodeKey gateway) const {
 }
 
 // Another gateway's state goes only to those that do not hear it directly, so that flooding is rare. When many links
-// are down, that is nearly everybody, and the messages would grow with the cube of the gateway count. Each version
-// therefore has only kForwarderCount forwarders, on average.
+// are down, that is nearly everybody, and the messages would grow with the cube of the gateway count. In a large
+// network, each version therefore has only a few forwarders.
 std::vector<const NodeConfig*> LinkStateTable::list_recipients(const LinkState& state) const {
   const size_t origin_index = indexes_.at(state.origin);
   const bool is_own = origin_index == self_index_;
+  const size_t forwarder_count =
+      std::max(kMinForwarderCount, kFullRateGatewayCount * kFullRateGatewayCount / gateway_count_);
   const auto version = static_cast<uint64_t>(state.version.time_since_epoch().count());
   const uint64_t draw = hash_text(self_->name, mix_bits(version + static_cast<uint64_t>(state.origin)));
   std::vector<const NodeConfig*> recipients;
-  if (!is_own && draw % gateway_count_ >= kForwarderCount) return recipients;
+  if (!is_own && draw % gateway_count_ >= forwarder_count) return recipients;
   for (size_t index = 0; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
     if (entry.node->role == Role::kGateway && index != self_index_ && index != origin_index &&

@@ -12,6 +12,10 @@
 
 namespace feedrelay {
 
+// The links between gateways grow with the square of their number. In a network with more gateways than this, all
+// probes and all forwarded link states together stay at about the rate that they have with this many.
+inline constexpr size_t kFullRateGatewayCount = 12;
+
 struct InboundLink {
   NodeKey source{};
   DataRate demand;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "core/base/error.h"
 #include "transport/connection/failure_timeout.h"
 
 namespace feedrelay {
@@ -12,9 +11,6 @@ namespace {
 
 // A joiner starts with about twice this margin at any delay above 1 s, and with more than the delay below.
 constexpr Duration kMinOpeningMargin = 750ms;
-// How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
-// Half of it still covers the two ingests of a venue.
-constexpr int kSearchWidth = 4;
 
 // True for a gateway that takes the feed from an ingest.
 bool pulls_from_venue(const SourceRating& rating) {
@@ -38,21 +34,13 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   // depends on the links alone: an upstream that is not queried has no offer, and would look better than those that
   // are.
   absl::InlinedVector<std::pair<uint64_t, bool>, 16> spares;  // The group, and whether the link is healthy.
-  const int search_width = budget_.covers_all_searches() ? kSearchWidth : kSearchWidth / 2;
   const auto is_full = [&](uint64_t group, bool is_healthy) {
-    return std::ranges::count(spares, std::pair(group, is_healthy)) >= search_width;
+    return std::ranges::count(spares, std::pair(group, is_healthy)) >= share_.search_width;
   };
   for (const Candidate& candidate : candidates) {
     const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
     if (role == SourceRole::kSpare && is_full(candidate.group, true)) continue;
     SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
-    // A backlog explains a lag, but not that the oldest hole stays for more than half of the margin.
-    if (candidate.source == current_ && is_falling_behind_ && rating.state.has_backlog &&
-        rating.link_penalty < kFailingPenalty) {
-      rating.link_penalty += kFailingPenalty;
-      rating.penalty += kFailingPenalty;
-      rating.cost += kFailingPenalty;
-    }
     if (!has_room()) rating.fetch_ms = Offer::kNoRoom;
     if (role == SourceRole::kSpare && !rating.state.is_down) {
       const bool is_healthy = rating.get_penalty_bound() < kSuspectPenalty;
@@ -63,7 +51,6 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
     // No later candidate can be better.
     if (candidate.source == current_ && pulls_.size() == 1 && now >= search_end_ && ratings.back().penalty == 0) break;
   }
-  bound_detours({ratings.data(), ratings.size()});
   return ratings;
 }
 
@@ -93,7 +80,6 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
                 current_ != nullptr ? current_->get_peer_name() : "nothing",
                 previous != nullptr ? previous->penalty : 0, to_milliseconds(review.margin));
   change_count_ += current_ != nullptr && source != nullptr ? 1 : 0;
-  if (previous != nullptr && previous->has_supply()) budget_.spend_tokens(get_move_cost());
   if (previous != nullptr && previous->link_penalty >= kFailingPenalty)
     link_failure_times_ = {link_failure_times_[1], review.now};
   previous_ = previous_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
@@ -128,15 +114,10 @@ bool RangeScheduler::is_opening(const Review& review, const SourceRating& curren
          !is_answer_overdue(review, current);
 }
 
-// A hedge or another edge that has not helped within 1.5 delays shares the cause of the lag, and is tried again only
-// now and then.
-bool RangeScheduler::is_lag_lasting(Instant now) const {
-  return hedge_need_start_ != kNever && (now - hedge_need_start_) % (6 * get_delay()) >= get_delay() * 3 / 2;
-}
-
-// A feed is late once it has lost two fifths of its margin. The hedge is chosen again at every review.
-void RangeScheduler::choose_hedge(const Review& review, const SourceRating* current) {
-  const FeedSource* const running = std::exchange(hedge_, nullptr);
+// A feed is late once it has lost two fifths of its margin, and gets one more hedge for each further fifth.
+void RangeScheduler::choose_hedges(const Review& review, const SourceRating* current) {
+  const std::vector<FeedSource*> running = std::exchange(hedges_, {});
+  size_t count = running.size();
   if (current == nullptr || review.is_passive || current->get_shortage() != Shortage::kNone) return;
   // Lateness without a known fault is ordinary while the link catches up, or if the delay is short for the chain. A
   // subscriber leaves it to its edge.
@@ -145,93 +126,60 @@ void RangeScheduler::choose_hedge(const Review& review, const SourceRating* curr
   const bool has_cause = is_opening(review, *current)
                              ? !current->has_supply() || current->get_fault_penalty() >= kFailedPenalty
                              : current->penalty > 0 || is_unexplained;
-  // A subscriber's hedge may open the feed on another edge, which a gateway that is catching up has no room for.
-  const bool is_recovering =
-      policy_.has_common_last_mile && current->link_penalty == 0 && review.margin > low_margin_ + get_timeout();
-  if (is_late_ && has_cause && !is_recovering) {
+  if (is_late_ && has_cause) {
     hedge_end_ = review.now + get_late_margin() + get_timeout();
     search_end_ = std::max(search_end_, review.now + get_timeout());
+    count = std::max<size_t>(count, 1 + kMaxHedgeCount * (get_late_margin() - review.margin - 1ns) / get_late_margin());
   }
-  hedge_need_start_ = review.now + review.margin < hedge_end_ ? std::min(hedge_need_start_, review.now) : kNever;
-  if (hedge_need_start_ == kNever || (running == nullptr && !is_late_)) return;
-  if (is_lag_lasting(review.now)) return;
-  const SourceRating* best = nullptr;
+  const bool needs_hedges = review.now + review.margin < hedge_end_;
+  hedge_backoff_.update(review.now, needs_hedges, get_delay());
+  if (!needs_hedges || hedge_backoff_.is_paused(review.now)) return;
+  absl::InlinedVector<const SourceRating*, 8> useful;
   for (const SourceRating& rating : review.ratings) {
     if (&rating == current || !rating.has_supply() || rating.fetch_ms >= Offer::kNoRoom ||
-        (rating.is_overloaded() && (current->is_overloaded() || current->penalty == 0)) ||
-        may_share_last_mile_fault(review, current, rating))
+        (rating.is_overloaded() && current->is_overloaded()) || may_share_last_mile_fault(review, current, rating))
       continue;
     // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
     // link.
     if (current->link_penalty == 0 && pulls_from_venue(*current) && rating.candidate->is_ingest) continue;
-    // A link that keeps failing adds little beside a sound one, and makes its upstream fetch a copy of its own.
-    if (current->link_penalty == 0 && current->has_supply() && rating.link_penalty >= kFailingPenalty &&
-        rating.state.is_held_down)
-      continue;
     // Beside a source that is down, a hedge duplicates nothing, and still meets the later slots.
     const bool is_in_time = rating.fetch_ms < to_milliseconds(review.margin) || current->state.is_down;
     const bool may_start =
         has_proof_of_supply(review, rating) && is_in_time && (current->state.has_spare_capacity || rating.is_tested());
-    if ((may_start || rating.get_source() == running) && (best == nullptr || rating < *best)) best = &rating;
+    if (may_start || std::ranges::count(running, rating.get_source()) > 0) useful.push_back(&rating);
   }
-  if (best == nullptr) return;
-  if (running == nullptr && current->state.is_down) skip_expiring_slots(review, *best);
-  hedge_ = best->get_source();
-  if (hedge_ == running) return;
-  budget_.spend_tokens();
-  spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), hedge_->get_peer_name(),
-                to_milliseconds(review.margin));
+  std::ranges::sort(useful, [](const SourceRating* left, const SourceRating* right) { return *left < *right; });
+  useful.resize(std::min(useful.size(), count));
+  if (running.empty() && !useful.empty() && current->state.is_down) skip_expiring_slots(review, *useful.front());
+  for (const SourceRating* rating : useful) {
+    hedges_.push_back(rating->get_source());
+    if (std::ranges::count(running, hedges_.back()) == 0)
+      spdlog::debug("{}: {} is a hedge at a margin of {:.0f} ms", feed_.get_name(), hedges_.back()->get_peer_name(),
+                    to_milliseconds(review.margin));
+  }
 }
 
-bool RangeScheduler::has_pull(const FeedSource* source) const {
-  return std::ranges::count(pulls_, source, &PullList::value_type::first) > 0;
-}
-
-bool RangeScheduler::needs_query(const Review& review, const SourceRating* chosen, const SourceRating& rating) const {
-  if (is_assigned(rating.get_source()) || rating.state.is_down || is_paused_) return false;
-  // An upstream that lacks capacity does no work for a node that does not need the feed itself.
-  if (feed_.demand.first_slot == kNever && rating.state.condition == LinkCondition::kOverloaded &&
-      !has_pull(rating.get_source()))
-    return false;
-  if (chosen == nullptr || &rating == chosen) return true;
-  const uint32_t bound = rating.get_penalty_bound();
-  const bool could_be_better = current_ != nullptr ? bound <= chosen->penalty && is_preferred(review, *chosen, rating)
-                                                   : &rating < chosen && bound <= chosen->penalty % Offer::kUntested &&
-                                                         rating.candidate->has_route;
-  return could_be_better || (review.now < search_end_ && bound < std::max(chosen->penalty, kFailingPenalty) &&
-                             (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty));
-}
-
-// A query lasts as long as the search, because an upstream without an offer would look better than its answer. Without
-// a surplus of tokens, the feed adds one per failure timeout, and the groups take turns. The first one is free.
-void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) {
-  absl::InlinedVector<uint64_t, 8> queried_groups;
-  absl::InlinedVector<const SourceRating*, 8> waiting;
-  bool has_alternative = false;
-  const auto add_query = [&](const SourceRating& rating) {
-    if (!has_pull(rating.get_source())) {
-      budget_.spend_tokens();
-      query_time_ = review.now;
+void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
+  for (const SourceRating& rating : review.ratings) {
+    if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
+    if (follows_route() && &rating != chosen) {
+      // Without its offer, an upstream that pulls from this node would be the first choice again.
+      if (rating.penalty == kLoopPenalty && (chosen == nullptr || &rating < chosen))
+        pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
+      continue;
+    }
+    const uint32_t bound = rating.get_penalty_bound();
+    if (chosen != nullptr && &rating != chosen) {
+      const bool could_be_better =
+          current_ != nullptr
+              ? bound <= chosen->penalty && is_preferred(review, *chosen, rating)
+              : &rating < chosen && bound <= chosen->penalty % Offer::kUntested && rating.candidate->has_route;
+      const bool is_searched = review.now < search_end_ && bound < std::max(chosen->penalty, kFailingPenalty) &&
+                               (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty);
+      if (!could_be_better && !is_searched) continue;
     }
     pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
-    queried_groups.push_back(rating.candidate->group);
-    has_alternative |= rating.penalty < kSuspectPenalty;
-  };
-  for (const SourceRating& rating : review.ratings) {
-    if (!needs_query(review, chosen, rating)) continue;
-    if (&rating == chosen || has_pull(rating.get_source()) || budget_.allows_parallel_queries()) {
-      add_query(rating);
-    } else {
-      waiting.push_back(&rating);
-    }
   }
-  const bool may_add =
-      review.now - query_time_ >= get_timeout() && (queried_groups.empty() || budget_.covers_one_search());
-  if (waiting.empty() || has_alternative || !may_add) return;
-  add_query(**std::ranges::min_element(waiting, {}, [&](const SourceRating* rating) {
-    return std::tuple(rating->get_penalty_bound() >= kSuspectPenalty, !rating->candidate->has_route,
-                      std::ranges::count(queried_groups, rating->candidate->group));
-  }));
 }
 
 // It follows a longer route slowly, and a growing queue hardly at all.
@@ -262,19 +210,15 @@ void RangeScheduler::set_shortage(Instant now, Shortage shortage, bool is_suspen
 void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, bool is_overloaded) {
   // Without a demand of its own, a node only passes its peers' queries on.
   const bool is_live = feed_.demand.first_slot != kNever;
-  if (!is_live && now >= feed_.demand.query_end) return stop(now);
+  if (!is_live && (now >= feed_.demand.query_end || !share_.passes_queries)) return stop(now);
   if (is_suspended_) {
     cancel_pulls(now);
     return update_offer({now}, nullptr);
   }
   if (!is_live) {
-    current_ = previous_ = hedge_ = nullptr;
+    current_ = previous_ = nullptr;
+    hedges_.clear();
     if (pulls_.empty()) assignment_time_ = now;
-    // The second half of the budget is for this node's own feeds. A peer's query then follows link state.
-    const auto routed = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
-      return candidate.has_route && !candidate.source->get_state(now, feed_).is_down;
-    });
-    if (!budget_.allows_parallel_queries() && routed != candidates.end()) candidates = {routed, 1};
   }
   open_time_ = is_live ? std::min(open_time_, now) : kNever;
   update_usual_margin(now);
@@ -282,13 +226,11 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
     if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) record_resumption(now);
   }
+  backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
-  low_margin_ = is_late_ ? std::min(low_margin_, margin) : get_delay();
-  has_shared_lag_ = !budget_.covers_all_searches() || (has_shared_lag_ && is_late_);
-  is_falling_behind_ = policy_.own_key && margin == low_margin_ && margin > 0s && margin < usual_margin_ * 2 / 5 &&
-                       now - assignment_time_ > get_delay() / 3;
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4,
-                is_overloaded || is_paused_ || suspension_ != Shortage::kNone, rate_candidates(now, candidates)};
+                is_overloaded || suspension_ != Shortage::kNone || backoff_.is_paused(now) || follows_route(),
+                rate_candidates(now, candidates)};
   if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
     is_source_busy_ = current != nullptr && current->state.offer->is_busy;
   const SourceRating* chosen = choose_source(review);
@@ -300,11 +242,11 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
       review.ratings = rate_candidates(now, candidates);
       chosen = review.find_rating(current_);
     }
-    choose_hedge(review, chosen);
+    choose_hedges(review, chosen);
     review_handover(review, chosen);
     if (previous_ != nullptr) pulls.emplace_back(previous_, Pull{.mode = PullMode::kLive, .end = handover_slot_});
     if (current_ != nullptr) pulls.emplace_back(current_, Pull{PullMode::kLive, std::max(handover_slot_, first_slot_)});
-    if (hedge_ != nullptr) pulls.emplace_back(hedge_, Pull{PullMode::kLive, first_slot_});
+    for (FeedSource* hedge : hedges_) pulls.emplace_back(hedge, Pull{PullMode::kLive, first_slot_});
   }
   // A fault that comes and goes must not start the search over each time.
   if (chosen != nullptr && has_fault(review, *chosen)) search_end_ = now + get_delay() / 4;
@@ -316,15 +258,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   if (spdlog::should_log(spdlog::level::trace)) log_review(review, chosen);
 }
 
-void RangeScheduler::add_to_counts(SearchBudget::FeedCounts& counts) const {
-  counts.live_count += open_time_ != kNever ? 1 : 0;
-  counts.lagging_count += is_late_ && update_time_ - arrival_time_ < get_delay() ? 1 : 0;
-  counts.searching_count += is_late_ || pulls_.size() > 1 ? 1 : 0;
-}
-
 bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chosen) const {
   if (fault_since_ == kNever || !(review.is_overdue || chosen == nullptr || chosen->state.is_down)) return false;
-  if (chosen != nullptr && chosen->has_supply() && is_lag_lasting(review.now)) return false;
   // A relay beyond this upstream has shed the feed, and its other upstreams have no room either.
   if (chosen != nullptr && chosen->get_shortage() != Shortage::kNone && chosen->link_penalty < kFailedPenalty)
     return false;
@@ -348,10 +283,11 @@ bool RangeScheduler::lacks_source(const Review& review, const SourceRating* chos
 void RangeScheduler::log_review(const Review& review, const SourceRating* chosen) const {
   std::string text;
   for (const SourceRating& rating : review.ratings) {
+    const bool has_pull = std::ranges::count(pulls_, rating.get_source(), &PullList::value_type::first) > 0;
     text += fmt::format("; {}{} {}/{}",
                         &rating == chosen                  ? "*"
                         : is_assigned(rating.get_source()) ? "+"
-                        : has_pull(rating.get_source())    ? "?"
+                        : has_pull                         ? "?"
                                                            : "",
                         rating.get_source()->get_peer_name(), rating.link_penalty, rating.cost);
   }
@@ -373,7 +309,7 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
     offer.round_trip_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->round_trip_ms, UINT16_MAX));
     // A gateway passes on only an ingest's flag: a duplicate through any sibling would load that venue too.
     const bool has_gateway_source = chosen->state.offer == nullptr || !chosen->state.offer->path.empty();
-    offer.is_busy = is_narrow_ || has_shared_lag_ || (is_source_busy_ && !(policy_.own_key && has_gateway_source));
+    offer.is_busy = !share_.has_room || (is_source_busy_ && !(policy_.own_key && has_gateway_source));
     if (offer.is_busy) offer.fetch_ms = Offer::kNoRoom;
     if (current_ == nullptr)
       offer.fetch_ms = static_cast<uint16_t>(std::min<uint32_t>(chosen->fetch_ms, Offer::kNoRoom));
@@ -425,23 +361,11 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
   feed_.set_offer(offer);
 }
 
-// A feed has at most two live pulls, and each link at most one pull. Only a hedge overlaps another pull.
-void RangeScheduler::check_pulls() const {
-  FEEDRELAY_CHECK(previous_ == nullptr || hedge_ == nullptr);
-  FEEDRELAY_CHECK(current_ != nullptr || (previous_ == nullptr && hedge_ == nullptr));
-  for (const auto& [source, pull] : pulls_) {
-    FEEDRELAY_CHECK(std::ranges::count(pulls_, source, &PullList::value_type::first) == 1);
-    FEEDRELAY_CHECK((pull.mode == PullMode::kLive) == is_assigned(source));
-    FEEDRELAY_CHECK(source != current_ || (pull.end == kNever && pull.begin >= handover_slot_));
-  }
-}
-
 void RangeScheduler::set_pulls(Instant now, PullList pulls) {
   if (pulls == pulls_) return;
   std::swap(pulls, pulls_);
-  check_pulls();
   for (const auto& [source, pull] : pulls) {
-    if (!has_pull(source)) source->set_pull(now, feed_, {});
+    if (std::ranges::count(pulls_, source, &PullList::value_type::first) == 0) source->set_pull(now, feed_, {});
   }
   for (const auto& [source, pull] : pulls_) source->set_pull(now, feed_, pull);
 }
@@ -457,7 +381,8 @@ void RangeScheduler::stop(Instant now) {
 }
 
 void RangeScheduler::cancel_pulls(Instant now) {
-  current_ = previous_ = hedge_ = nullptr;
+  current_ = previous_ = nullptr;
+  hedges_.clear();
   needs_candidates_ = is_late_ = false;
   fault_since_ = open_time_ = kNever;
   set_pulls(now, {});
@@ -466,7 +391,7 @@ void RangeScheduler::cancel_pulls(Instant now) {
 void RangeScheduler::forget_source(const FeedSource* source) {
   if (source == current_) current_ = nullptr;
   if (source == previous_) previous_ = nullptr;
-  if (source == hedge_) hedge_ = nullptr;
+  if (const auto hedge = std::ranges::find(hedges_, source); hedge != hedges_.end()) hedges_.erase(hedge);
   const auto pull = std::ranges::find(pulls_, source, &PullList::value_type::first);
   if (pull != pulls_.end()) pulls_.erase(pull);
 }

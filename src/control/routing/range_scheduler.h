@@ -7,21 +7,22 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
-#include "control/routing/search_budget.h"
+#include "control/routing/search_backoff.h"
 #include "control/routing/source_rating.h"
 
 namespace feedrelay {
 
 // While a feed is on time, the assigned ranges of slots are disjoint and together cover its demand: each missing packet
 // is assigned to exactly one link, and a wrong choice costs no bandwidth. A late feed has no time for another wrong
-// choice, so it also pulls from one hedge, whose own data tests it, until it is on time again.
+// choice, so it also pulls from up to kMaxHedgeCount hedges, whose own data tests them, until it is on time again.
 //
-// Sources that could be better than the current one are queried, which moves no media. The node's SearchBudget decides
-// whether they are queried together or in their order of preference.
+// Sources that could be better than the current one are queried, which moves no media.
 class RangeScheduler {
  public:
   using Candidate = SourceCandidate;
+  static constexpr int kMaxHedgeCount = 3;
 
   struct Policy {
     std::optional<NodeKey> own_key;  // Set on gateways, which can form loops.
@@ -30,9 +31,19 @@ class RangeScheduler {
     bool has_common_last_mile = false;  // Set on subscribers.
   };
 
-  // All feeds of a node share `budget`, which must outlive them.
-  RangeScheduler(Feed& feed, const Policy& policy, SearchBudget& budget)
-      : feed_(feed), policy_(policy), budget_(budget) {}
+  // This feed's share of what its node may spend on searches.
+  struct Share {
+    // How many upstreams of each group are considered beside the assigned ones, and as many again with suspect links.
+    int search_width = 4;
+    bool has_room = true;  // For duplicates. Without it, every link counts as narrow.
+    // Without it, a peer's query is passed on along the route of link state only.
+    bool has_spare_cpu = true;
+    // Without it, the feed takes the route of link state, and queries nobody for itself. See ChurnLimiter.
+    bool may_search = true;
+    bool passes_queries = true;  // Without it, a peer's query opens no feed.
+  };
+
+  RangeScheduler(Feed& feed, const Policy& policy) : feed_(feed), policy_(policy) {}
   RangeScheduler(const RangeScheduler&) = delete;
   RangeScheduler& operator=(const RangeScheduler&) = delete;
 
@@ -41,10 +52,7 @@ class RangeScheduler {
   // node's own socket, so only a source without supply is left.
   void update(Instant now, std::span<const Candidate> candidates, bool is_overloaded = false);
   Duration get_update_interval() const;
-  // While the node's own line is short of capacity, every link counts as narrow.
-  void set_narrow(bool is_narrow) { is_narrow_ = is_narrow; }
-  // While a subscriber's search is paused, it queries nobody and takes its first candidate that is up.
-  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void set_share(const Share& share) { share_ = share; }
   // The node has shed the feed unless `shortage` is kNone. While `is_suspended`, it pulls nothing.
   void set_shortage(Instant now, Shortage shortage, bool is_suspended);
   // An upstream, which need not be a candidate yet, was heard at `time`.
@@ -58,10 +66,10 @@ class RangeScheduler {
 
   // The source of the newest packets, or null.
   const FeedSource* get_current_source() const { return current_; }
-  void add_to_counts(SearchBudget::FeedCounts& counts) const;
+  bool is_searching() const { return pulls_.size() > 1 || is_late_; }
   bool is_active() const { return !pulls_.empty(); }
   bool is_assigned(const FeedSource* source) const {
-    return source == current_ || source == previous_ || source == hedge_;
+    return source == current_ || source == previous_ || std::ranges::count(hedges_, source) > 0;
   }
   // True if packets are overdue, and no source is known or being tested that could end that.
   bool needs_candidates() const { return needs_candidates_; }
@@ -85,11 +93,12 @@ class RangeScheduler {
   Duration get_delay() const { return feed_.get_parameters().delay; }
   Duration get_timeout() const;
   Duration get_late_margin() const { return usual_margin_ * 3 / 5; }
-  // In tokens. A subscriber's move takes a handshake for the next standby, and may open the feed on another edge.
-  double get_move_cost() const { return policy_.has_common_last_mile ? SearchBudget::kSearchCost : 1; }
   void update_usual_margin(Instant now);
+  bool follows_route() const {
+    return !share_.may_search || (!share_.has_spare_cpu && feed_.demand.first_slot == kNever);
+  }
   void record_resumption(Instant time);
-  bool has_room() const { return !is_narrow_ && !is_source_busy_ && !has_shared_lag_; }
+  bool has_room() const { return share_.has_room && !is_source_busy_; }
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
   bool is_answer_overdue(const Review& review, const SourceRating& current) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
@@ -99,17 +108,14 @@ class RangeScheduler {
   bool may_guess(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
   bool is_move_due(const Review& review, const SourceRating& current, const SourceRating& best) const;
+  const SourceRating* follow_route(const Review& review, const SourceRating* current) const;
   const SourceRating* choose_source(const Review& review);
   void move_to(const Review& review, FeedSource* source);
   void skip_expiring_slots(const Review& review, const SourceRating& next);
   void review_handover(const Review& review, const SourceRating* current);
   bool is_opening(const Review& review, const SourceRating& current) const;
-  bool is_lag_lasting(Instant now) const;
-  void choose_hedge(const Review& review, const SourceRating* current);
-  bool needs_query(const Review& review, const SourceRating* chosen, const SourceRating& rating) const;
-  void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls);
-  bool has_pull(const FeedSource* source) const;
-  void check_pulls() const;
+  void choose_hedges(const Review& review, const SourceRating* current);
+  void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
   void cancel_pulls(Instant now);
   void update_offer(const Review& review, const SourceRating* chosen);
@@ -118,21 +124,18 @@ class RangeScheduler {
 
   Feed& feed_;
   Policy policy_;
-  SearchBudget& budget_;
   FeedSource* current_ = nullptr;  // Has the slots from handover_slot_ on.
   Instant open_time_ = kNever;     // Since when there is a demand.
   Instant assignment_time_;
   FeedSource* previous_ = nullptr;  // During a handover, has the slots before handover_slot_.
   Instant handover_slot_ = kLongAgo;
-  FeedSource* hedge_ = nullptr;
-  Instant hedge_need_start_ = kNever;  // Since when a slot before hedge_end_ has been missing.
-  Instant hedge_end_ = kLongAgo;       // A hedge lasts until no slot before this is missing.
-  Instant resume_time_ = kLongAgo;     // Of the first message or packet after the last outage.
-  Instant first_slot_ = kLongAgo;      // No source is asked for the slots before it.
-  Instant contact_time_ = kNever;      // When any upstream was last heard.
+  std::vector<FeedSource*> hedges_;
+  Instant hedge_end_ = kLongAgo;    // Hedges last until no slot before this is missing.
+  Instant resume_time_ = kLongAgo;  // Of the first message or packet after the last outage.
+  Instant first_slot_ = kLongAgo;   // No source is asked for the slots before it.
+  Instant contact_time_ = kNever;   // When any upstream was last heard.
   Instant update_time_ = kLongAgo;
   Duration usual_margin_{};  // Of a fresh packet.
-  Duration low_margin_{};    // The lowest since the feed was last on time.
   uint64_t feed_version_ = 0;
   Instant arrival_time_ = kNever;
   PullList pulls_;
@@ -141,17 +144,14 @@ class RangeScheduler {
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
   Instant search_end_ = kLongAgo;
-  Instant query_time_ = kLongAgo;  // When the last query began.
+  Share share_;
+  SearchBackoff backoff_;
+  SearchBackoff hedge_backoff_;
   Shortage shortage_ = Shortage::kNone;
   Shortage suspension_ = Shortage::kNone;  // The reason of the last one, until its gap has passed.
   std::pair<Shortage, Instant> upstream_shortage_{Shortage::kNone, kLongAgo};  // The last one that a source has named.
   bool is_suspended_ = false;
   bool is_late_ = false;
-  // Too many feeds have searched since this one was last on time. The last of them to catch up has the same cause.
-  bool has_shared_lag_ = false;
-  bool is_falling_behind_ = false;  // On a gateway, far and ever further.
-  bool is_narrow_ = false;
-  bool is_paused_ = false;
   bool is_source_busy_ = false;
   bool needs_candidates_ = false;
   uint64_t change_count_ = 0;

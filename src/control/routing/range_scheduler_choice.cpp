@@ -4,14 +4,6 @@
 #include "control/routing/range_scheduler.h"
 
 namespace feedrelay {
-namespace {
-
-// True if `other` has only just come back, from an outage that `current` may share.
-bool has_shared_outage(const SourceRating& current, const SourceRating& other) {
-  return other.state.is_held_down && other.state.recovery_time >= current.state.heard_time;
-}
-
-}  // namespace
 
 // A subscriber's pull also waits for its claim.
 bool RangeScheduler::is_answer_overdue(const Review& review, const SourceRating& current) const {
@@ -29,8 +21,7 @@ bool RangeScheduler::has_fault(const Review& review, const SourceRating& current
   const Duration age = review.now - assignment_time_;
   const bool is_offer_late =
       current_ == nullptr ? age > current.state.round_trip + get_timeout() : is_late_ && age > get_delay() / 3;
-  return current.link_penalty > kHeldDownPenalty || is_answer_overdue(review, current) ||
-         (is_offer_late && !current.is_tested()) ||
+  return current.link_penalty > 0 || is_answer_overdue(review, current) || (is_offer_late && !current.is_tested()) ||
          current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }
 
@@ -42,7 +33,7 @@ bool RangeScheduler::is_preferred(const Review& review, const SourceRating& curr
 }
 
 // A move cannot mend the last mile, and would open the feed on one edge after another. Once the feed is very late, only
-// the present state of `other` counts against it, and not its history, until several moves have not helped.
+// the present state of `other` counts against it, and not its history.
 bool RangeScheduler::may_share_last_mile_fault(const Review& review, const SourceRating* current,
                                                const SourceRating& other) const {
   if (!policy_.has_common_last_mile || current == nullptr || !current->has_supply() || current->state.is_silent ||
@@ -50,9 +41,8 @@ bool RangeScheduler::may_share_last_mile_fault(const Review& review, const Sourc
     return false;
   // The edge itself reports a fault that its siblings do not share.
   if (current->get_fault_penalty() >= current->link_penalty + kFailingPenalty) return false;
-  const bool ignores_history = review.margin < usual_margin_ * 2 / 5 && budget_.has_tokens(SearchBudget::kCapacity / 2);
   return !other.is_tested() || other.state.has_lossy_train ||
-         other.link_penalty >= (ignores_history ? kFailedPenalty : kSuspectPenalty);
+         other.link_penalty >= (review.margin < usual_margin_ * 2 / 5 ? kFailedPenalty : kSuspectPenalty);
 }
 
 // After a fault that all chains share, their offers take a while to say so, and a move to each in turn would open the
@@ -70,7 +60,7 @@ bool RangeScheduler::may_guess(const Review& review, const SourceRating& current
   if (!current.state.is_down) return false;
   // The subscribers of stalled or overloaded edges would all move to the first one that answers.
   if (policy_.has_common_last_mile)
-    return other.is_tested() && !has_shared_outage(current, other) && other.state.condition == LinkCondition::kGood;
+    return other.is_tested() && !other.state.is_held_down && other.state.condition == LinkCondition::kGood;
   return other.candidate->group == current.candidate->group ||
          (other.candidate->has_route && review.margin > 0s && review.margin < get_delay() * 3 / 5);
 }
@@ -78,10 +68,9 @@ bool RangeScheduler::may_guess(const Review& review, const SourceRating& current
 bool RangeScheduler::may_move(const Review& review, const SourceRating* current, const SourceRating& other) const {
   if (other.state.is_down || other.penalty == kLoopPenalty || may_share_last_mile_fault(review, current, other))
     return false;
-  // A link that has not outlived a silent one may share its fault. But an idle one may not speak for seconds.
+  // A link that has not outlived a silent one may share its fault.
   if (current != nullptr && current->state.is_silent &&
-      other.state.heard_time < current->state.heard_time + get_timeout() / 2 &&
-      !(other.is_tested() && review.now - current->state.heard_time > 2 * get_timeout()))
+      other.state.heard_time < current->state.heard_time + get_timeout() / 2)
     return false;
   if (current == nullptr) return other.has_supply() || other.candidate->has_route;
   // A move between two upstreams that both lack capacity only adds the cost of opening the feed.
@@ -98,11 +87,6 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
            (may_guess(review, *current, other) || (other.state.offer != nullptr && has_proof_of_supply(review, other)));
   }
   if (!has_proof_of_supply(review, other) && !may_guess(review, *current, other)) return false;
-  if (current->has_supply() && !budget_.has_tokens(get_move_cost())) return false;
-  // After a shared outage, every link catches up as fast as its upstream's uplink allows, and so seems to fail.
-  if (!policy_.own_key && is_source_busy_ && current->has_supply() && !current->state.is_silent && is_late_ &&
-      review.margin > low_margin_)
-    return false;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
@@ -111,8 +95,8 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   // So a failing upstream first has the time to search by itself.
   const bool is_own_turn =
       current->link_penalty > 0 || review.now - fault_since_ > 2 * other.state.round_trip + get_timeout() / 4;
-  const uint32_t overlap_cost = other.fetch_ms < Offer::kNoRoom ? 0 : is_own_turn ? kFailedPenalty : kFailingPenalty;
-  return other.cost + overlap_cost < current->cost;
+  const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0 : is_own_turn ? kFailedPenalty : kFailingPenalty;
+  return other.cost + move_cost < current->cost;
 }
 
 // Evidence of one event arrives over several links, and a move on its first part would have to be undone.
@@ -131,6 +115,19 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
          waiting_time >= get_timeout() / 4;
 }
 
+// The choice depends on no query, so it does not change with their answers.
+const SourceRating* RangeScheduler::follow_route(const Review& review, const SourceRating* current) const {
+  const bool is_starting = review.now - assignment_time_ < get_delay() / 2;
+  // A subscriber's first candidate is the edge that has its claim.
+  if (!policy_.has_common_last_mile && current != nullptr && !current->state.is_down &&
+      (current->has_supply() || is_starting))
+    return current;
+  const auto routed = std::ranges::find_if(review.ratings, [](const SourceRating& rating) {
+    return rating.candidate->has_route && !rating.state.is_down && rating.penalty != kLoopPenalty;
+  });
+  return routed != review.ratings.end() ? &*routed : current;
+}
+
 const SourceRating* RangeScheduler::choose_source(const Review& review) {
   const SourceRating* current = review.find_rating(current_);
   if (current != nullptr && current->penalty == kLoopPenalty) {
@@ -138,12 +135,14 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
     search_end_ = review.now + get_delay() / 4;
   }
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
-  if (is_paused_) {
-    const auto first =
-        std::ranges::find(review.ratings, false, [](const SourceRating& rating) { return rating.state.is_down; });
-    return first != review.ratings.end() ? &*first : current;
-  }
+  if (follows_route()) return follow_route(review, current);
   const SourceRating* best = current;
+  // The routes of link state need the fewest copies. Each backoff returns to them once.
+  if (backoff_.is_paused(review.now) && assignment_time_ < backoff_.get_pause_begin()) {
+    const auto usual = std::ranges::find_if(
+        review.ratings, [](const SourceRating& rating) { return rating.candidate->has_route && rating.has_supply(); });
+    if (usual != review.ratings.end()) return &*usual;
+  }
   for (const SourceRating& rating : review.ratings) {
     if ((best == nullptr || rating < *best) && may_move(review, current, rating)) best = &rating;
   }

@@ -72,19 +72,4 @@ SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Fe
   return rating;
 }
 
-void bound_detours(std::span<SourceRating> ratings) {
-  for (const SourceRating& direct : ratings) {
-    if (!direct.candidate->key || direct.state.offer == nullptr || direct.link_penalty >= kSuspectPenalty ||
-        (!direct.is_tested() && direct.has_supply()))
-      continue;
-    for (SourceRating& detour : ratings) {
-      if (&detour == &direct || detour.state.offer == nullptr || detour.penalty >= direct.penalty ||
-          std::ranges::count(detour.state.offer->path, *direct.candidate->key) == 0)
-        continue;
-      detour.penalty = direct.penalty;
-      detour.cost = std::max(detour.cost, direct.cost);
-    }
-  }
-}
-
 }  // namespace feedrelay

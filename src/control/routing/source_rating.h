@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <tuple>
 
 #include "transport/link/feed_source.h"
@@ -22,7 +21,6 @@ struct SourceCandidate {
   bool has_route = true;  // False if link state shows that the upstream is cut off from the feed's venue.
   uint64_t group = 0;     // Equal for the upstreams of one role and region.
   bool is_ingest = false;
-  std::optional<NodeKey> key;  // As in Offer::path. Set on gateways.
 };
 
 enum class SourceRole : uint8_t {
@@ -64,9 +62,5 @@ struct SourceRating {
 // `own_key` is set on gateways.
 SourceRating rate_source(Instant now, const SourceCandidate& candidate, const Feed& feed, SourceRole role,
                          std::optional<NodeKey> own_key);
-
-// A detour through a gateway that this node reaches well itself is no better than that gateway, whose offer is newer.
-// Otherwise each stale offer would be tried in turn, and most of them would turn out to be loops.
-void bound_detours(std::span<SourceRating> ratings);
 
 }  // namespace feedrelay

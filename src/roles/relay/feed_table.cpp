@@ -7,10 +7,14 @@
 namespace feedrelay {
 namespace {
 
+// The search widths of a node's feeds add up to this, so that its queries do not grow with feeds times upstreams.
+constexpr int kTotalSearchWidth = 32;
+// A venue has two ingests.
+constexpr int kMinSearchWidth = 2;
+// The duplicates and reviews of more searching feeds than this would be a considerable part of a node's load.
+constexpr int kFewFeeds = 4;
 constexpr Duration kPausePerFeed = 3ms;
 constexpr Duration kLoadSampleInterval = 100ms;
-// Above it, a gateway has no room to catch up at 1.25 times its demand.
-constexpr double kFullUplinkUtilization = 0.8;
 
 }  // namespace
 
@@ -29,10 +33,9 @@ void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
 Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
   const FeedConfig* config = config_->find_feed(name);
   if (config == nullptr) return nullptr;
-  Entry& entry = entries_
-                     .try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, policy_, search_budget_,
-                                  worker_count_ + 1)
-                     .first->second;
+  Entry& entry =
+      entries_.try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, policy_, worker_count_ + 1)
+          .first->second;
   entry.demands[worker_index] = Demand{};
   update_users(entry);
   if (worker_index > 0 && worker_index < worker_count_) {
@@ -119,7 +122,6 @@ void FeedTable::shed_feeds(Instant now, const std::function<WorkerLoad()>& get_l
   if (now - shed_time_ < kLoadSampleInterval) return;
   shed_time_ = now;
   const WorkerLoad load = get_load();
-  is_uplink_full_ = !is_ingest_ && load.uplink_utilization > kFullUplinkUtilization;
   if (!shedder_.needs_update(load)) return;
   std::vector<const Feed*> feeds;
   for (const auto& [name, entry] : entries_) {
@@ -133,38 +135,52 @@ size_t FeedTable::count_live_feeds() const {
       entries_, [](const auto& held) { return held.second.scheduler.get_current_source() != nullptr; }));
 }
 
+RangeScheduler::Share FeedTable::get_search_share() const {
+  const ptrdiff_t active_count =
+      std::ranges::count_if(entries_, [](const auto& held) { return held.second.scheduler.is_active(); });
+  RangeScheduler::Share share{.has_room = searching_count_ <= kFewFeeds,
+                              .has_spare_cpu = !is_short_of_cpu_,
+                              .may_search = !is_damped_,
+                              .passes_queries = !is_damped_ || !is_edge_};
+  share.search_width =
+      std::clamp(kTotalSearchWidth / std::max(static_cast<int>(active_count), 1), kMinSearchWidth, share.search_width);
+  if (is_in_large_mesh_) share.search_width = kMinSearchWidth;
+  return share;
+}
+
 // Each review may change the offers and queries of every searching feed, and so cause reviews at other nodes.
 Duration FeedTable::get_review_pause() const {
-  const Duration max_pause = get_failure_timeout(config_->delay) / 4;
-  if (!search_budget_.covers_one_search()) return max_pause;
-  return std::min(search_budget_.count_uncovered_searches() * kPausePerFeed, max_pause);
+  if (is_damped_) return get_failure_timeout(config_->delay) / 4;
+  return std::min<Duration>(std::max(searching_count_ - kFewFeeds, 0) * kPausePerFeed,
+                            get_failure_timeout(config_->delay) / 4);
 }
 
 Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
   needs_review_ = false;
   Instant deadline = kNever;
-  SearchBudget::FeedCounts counts;
+  const RangeScheduler::Share share = get_search_share();
+  searching_count_ = 0;
   for (auto& [name, entry] : entries_) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
       const FeedShedder::State state = shedder_.get_state(name);
-      entry.scheduler.set_narrow(is_uplink_full_);
+      entry.scheduler.set_share(share);
       entry.scheduler.set_shortage(now, state.shortage, state.is_suspended);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
-      entry.scheduler.add_to_counts(counts);
+      searching_count_ += entry.scheduler.is_searching() ? 1 : 0;
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {
         Offer offer = entry.feed.get_offer();
         offer.penalty |= Offer::kLacksPacketsBeforeCut;
         entry.feed.set_offer(offer);
       }
-      const Duration interval = entry.scheduler.get_update_interval();
+      const Duration interval =
+          is_damped_ ? get_failure_timeout(config_->delay) / 2 : entry.scheduler.get_update_interval();
       deadline = std::min(deadline, align_deadline(now + interval, interval));
     } else if (epoch != nullptr && epoch->get_last_slot() + 1s > now) {
       deadline = std::min(deadline, now + 1s);
     }
   }
-  search_budget_.refill(now, config_->delay, counts);
   return deadline;
 }
 

@@ -49,11 +49,15 @@ class FeedTable {
   // Whether worker 0 is short of CPU time.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   bool is_saturated() const { return is_saturated_; }
+  // Whether it has been so, or nearly so, within the last seconds.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // As Feed::max_margin. A gateway's input is most of its work, and falls behind by itself.
   void set_max_margin(std::optional<Duration> margin);
+  // See ChurnLimiter.
+  void set_damped(bool is_damped) { is_damped_ = is_damped; }
+  void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // For a gateway or an ingest, before each review.
   void shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load);
-  SearchBudget& get_search_budget() { return search_budget_; }
   size_t count_live_feeds() const;
   void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
@@ -69,8 +73,8 @@ class FeedTable {
  private:
   struct Entry {
     Entry(const std::string& name, const FeedParameters& parameters, const RangeScheduler::Policy& policy,
-          SearchBudget& budget, size_t user_count)
-        : feed(name, parameters), scheduler(feed, policy, budget), demands(user_count) {
+          size_t user_count)
+        : feed(name, parameters), scheduler(feed, policy), demands(user_count) {
       feed.set_offer({Offer::kUntested});
     }
 
@@ -84,6 +88,7 @@ class FeedTable {
     Instant forwarded_heartbeat_slot;
   };
 
+  RangeScheduler::Share get_search_share() const;
   void update_users(Entry& entry);
   std::shared_ptr<FeedUpdate> make_update(const Feed& feed) const;
   void send_to_tap(Instant now, const Feed& feed);
@@ -94,15 +99,17 @@ class FeedTable {
   size_t worker_count_;
   UpdateSender send_update_;
   std::shared_ptr<const NetworkConfig> config_;
-  SearchBudget search_budget_;
   std::map<std::string, Entry> entries_;
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
   std::optional<Duration> max_margin_;
   FeedShedder shedder_;
   Instant shed_time_ = kLongAgo;
+  int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
-  bool is_uplink_full_ = false;
+  bool is_short_of_cpu_ = false;
+  bool is_damped_ = false;
+  bool is_in_large_mesh_ = false;
   bool is_saturated_ = false;
 };
 

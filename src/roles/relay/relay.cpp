@@ -48,9 +48,10 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
         return updates.is_empty() ? deadline : now;
       }
       state_.core_time_ = now;
-      worker.set_probe_limit(state_.core->limits_probes());
+      worker.set_probe_limit(state_.core->is_in_large_mesh());
       state_.feeds.set_saturated(worker.is_overloaded(now));
       state_.feeds.set_max_margin(worker.get_max_input_margin());
+      state_.core->set_short_of_cpu(worker.is_short_of_cpu(now));
       // The core passes new packets to the other workers before this one starts to send. It runs again for the demand
       // that this worker's peers have added.
       state_.core->poll(now);

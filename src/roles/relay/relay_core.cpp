@@ -43,6 +43,7 @@ void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfi
     on_connection_changed(now, upstream, nullptr);
     feeds_.forget_link(&upstream.get_link());
   });
+  feeds_.set_in_large_mesh(router_.is_in_large_mesh());
   if (gate_) gate_->set_config(config);
   if (admission_) admission_->set_config(now, config);
   gateway_names_.clear();
@@ -63,9 +64,10 @@ Instant RelayCore::poll(Instant now) {
 
 void RelayCore::review(Instant now) {
   last_review_time_ = now;
-  router_.review_gateway_shortage(now, feeds_.count_live_feeds() > 0);
+  router_.review_churn(now, feeds_.count_live_feeds(), feeds_.is_saturated());
+  feeds_.set_damped(router_.is_damped());
   bool has_health_changed = false;
-  review_time_ = router_.review(now, feeds_.get_search_budget(), has_health_changed);
+  review_time_ = router_.review(now, has_health_changed);
   if (has_health_changed && admission_) admission_->review_gateways();
   if (role_ == Role::kGateway || role_ == Role::kIngest) feeds_.shed_feeds(now, [this] { return peers_.get_load(); });
   RangeScheduler::Candidate publisher;

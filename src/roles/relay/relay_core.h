@@ -32,10 +32,14 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
             RelayWorker& worker, DownstreamPeers& peers);
 
   void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config);
+  // See Scheduler::is_short_of_cpu.
+  void set_short_of_cpu(bool is_short_of_cpu) {
+    feeds_.set_short_of_cpu(is_short_of_cpu);
+    router_.set_short_of_cpu(is_short_of_cpu);
+  }
   // As in LinkProgress.
   bool has_gateway_shortage() const { return router_.has_gateway_shortage(); }
-  // A gateway whose own feeds search in great numbers is probably queried by all other gateways too.
-  bool limits_probes() const { return role_ == Role::kGateway && !feeds_.get_search_budget().covers_all_searches(); }
+  bool is_in_large_mesh() const { return router_.is_in_large_mesh(); }
   Instant poll(Instant now);
   void append_status(Instant now, NodeStatus& status) const;
 

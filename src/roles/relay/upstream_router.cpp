@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/base/random.h"
-#include "transport/link/timing.h"
 
 namespace feedrelay {
 namespace {
@@ -16,8 +16,13 @@ constexpr int kLinkStateRepeats = 2;
 // In tokens of a RetryBudget: one per failure timeout. A new version invalidates the route of every feed.
 constexpr int kLinkStateCost = 2;
 constexpr int kRouteComputationCost = 2;
-// In tokens of the SearchBudget, for each recent failure of a link that fails again.
-constexpr double kLinkFlapCost = 8;
+// In changes of a ChurnLimiter. Every other gateway reads the link state, and computes its routes again.
+constexpr size_t kLinkFailureCost = 24;
+constexpr size_t kMinLargeMeshFeedCount = 8;
+// More than jitter explains.
+constexpr Duration kMinQueueDelay = 30ms;
+// In failure timeouts. What has queued during a brief stall is gone sooner.
+constexpr int kMinCongestionTime = 3;
 constexpr Duration kMaxShortageMemory = 2500ms;
 
 bool is_similar(const InboundLink& left, const InboundLink& right) {
@@ -25,15 +30,20 @@ bool is_similar(const InboundLink& left, const InboundLink& right) {
 }
 
 // How often an upstream probes a link that carries nothing. Gateways use such links for link state. Edges are many,
-// and test a link when they query it. An upstream shares kProbesPerTimeout among the nodes of one role.
+// and test a link when they query it. In a large network the links share a budget of probes.
 Duration get_idle_interval(const NetworkConfig& config, const NodeConfig& self) {
-  constexpr int kProbesPerTimeout = 24;
+  constexpr double kFullRateEdgeCount = 32;
+  constexpr double kMaxEdgeSlowdown = 4;
   const Duration timeout = get_failure_timeout(config.delay);
-  const ptrdiff_t peer_count = std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+  const auto peer_count = static_cast<double>(std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
     return node.role == self.role && (self.role == Role::kGateway || node.region == self.region);
-  });
-  return std::clamp(timeout * peer_count / kProbesPerTimeout, self.role == Role::kGateway ? timeout / 4 : 2 * timeout,
-                    std::min(8 * timeout, kMaxProgressInterval));
+  }));
+  if (self.role == Role::kGateway)
+    return std::min<Duration>(
+        scale_duration(timeout / 4, std::max(1.0, std::pow(peer_count / double{kFullRateGatewayCount}, 2))),
+        4 * timeout);
+  const double max_slowdown = config.delay > kLongDelay ? kMaxEdgeSlowdown : 1;
+  return scale_duration(2 * timeout, std::clamp(peer_count / kFullRateEdgeCount, 1.0, max_slowdown));
 }
 
 }  // namespace
@@ -72,7 +82,11 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
     upstream->close();
   }
   upstreams_ = std::move(upstreams);
-  for (const auto& [name, upstream] : upstreams_) upstream->get_link().set_damping(config_->damps_paths);
+  for (const auto& [name, upstream] : upstreams_) {
+    upstream->get_link().set_damping(config_->damps_paths);
+    upstream->get_link().set_in_large_mesh(is_in_large_mesh());
+  }
+  is_in_large_region_ = self_->role == Role::kEdge && config_->is_large_region(self_->region);
   rankings_.clear();
   node_ranking_ = NodeRanking(*config_);
   if (!is_gateway) return;
@@ -99,7 +113,7 @@ bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Byt
   if (!state || !link_states_ || !is_from_gateway) return false;
   if (state->origin == make_node_key(self_->name)) return true;
   const uint64_t version = link_states_->get_version();
-  if (link_states_->update(now, *state) && !is_throttled_) send_link_state(*state, message);
+  if (link_states_->update(now, *state) && !is_damped_) send_link_state(*state, message);
   has_changed = link_states_->get_version() != version;
   return true;
 }
@@ -126,7 +140,7 @@ void UpstreamRouter::publish_link_state(Instant now) {
 
 void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
   // Each version is input for every gateway. If that makes them late, their links flap too.
-  if (now < part.budget.get_ready_time() || (is_throttled_ && now < part.send_time)) return;
+  if (now < part.budget.get_ready_time() || (is_damped_ && now < part.send_time)) return;
   state.version = std::max(state.version, part.state.version + 1ns);
   if (!std::ranges::equal(state.links, part.state.links, is_similar)) {
     part.repeat_count = kLinkStateRepeats;
@@ -136,11 +150,16 @@ void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
     --part.repeat_count;
   }
   part.send_time =
-      now + (part.repeat_count > 0 && !is_throttled_ ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
-  part.budget.spend(now, config_->delay, kLinkStateCost);
+      now + (part.repeat_count > 0 && !is_damped_ ? get_failure_timeout(config_->delay) / 5 : kLinkStateInterval);
+  if (is_short_of_cpu_ || is_in_large_mesh()) part.budget.spend(now, config_->delay, kLinkStateCost);
   part.state = std::move(state);
   link_states_->update(now, part.state);
   send_link_state(part.state, encode_message(part.state));
+}
+
+bool UpstreamRouter::is_in_large_mesh() const {
+  return self_->role == Role::kGateway && gateways_.size() >= kFullRateGatewayCount &&
+         config_->feeds.size() >= kMinLargeMeshFeedCount;
 }
 
 bool UpstreamRouter::has_majority(Instant now, bool (*predicate)(const LinkReceiver&)) const {
@@ -152,10 +171,22 @@ bool UpstreamRouter::has_majority(Instant now, bool (*predicate)(const LinkRecei
   return balance > 0;
 }
 
-void UpstreamRouter::review_gateway_shortage(Instant now, bool has_live_feeds) {
-  if (self_->role == Role::kEdge &&
-      has_majority(now, [](const LinkReceiver& link) { return link.has_gateway_shortage(); }))
-    gateway_shortage_time_ = now;
+void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_late) {
+  size_t change_count = std::exchange(failure_count_, 0) * kLinkFailureCost;
+  for (const auto& [name, upstream] : upstreams_) change_count += upstream->get_link().take_pull_change_count();
+  if (is_in_large_mesh()) {
+    const auto queued_count = static_cast<size_t>(std::ranges::count_if(
+        upstreams_, [&](const auto& named) { return named.second->get_link().get_queue_delay() > kMinQueueDelay; }));
+    congestion_start_ = is_late || 2 * queued_count > upstreams_.size() ? std::min(congestion_start_, now) : kNever;
+    const bool is_congested = congestion_start_ <= now - kMinCongestionTime * get_failure_timeout(config_->delay);
+    churn_limiter_.update(now, {change_count, live_feed_count, config_->delay, is_congested});
+  }
+  if (is_in_large_region_) {
+    if (has_majority(now, [](const LinkReceiver& link) { return link.get_condition() == LinkCondition::kOverloaded; }))
+      upstream_overload_time_ = now;
+    if (has_majority(now, [](const LinkReceiver& link) { return link.has_gateway_shortage(); }))
+      gateway_shortage_time_ = now;
+  }
   // An edge whose gateways fall silent may be cut off from them, and its subscribers then have to leave it in time.
   const auto is_heard = [&](const auto& named) {
     return now - named.second->get_link().get_last_heard_time() < 3 * get_failure_timeout(config_->delay);
@@ -165,33 +196,25 @@ void UpstreamRouter::review_gateway_shortage(Instant now, bool has_live_feeds) {
     return now - named.second->get_link().get_lossy_time() < config_->delay;
   };
   has_gateway_shortage_ = now - gateway_shortage_time_ < std::min(config_->delay, kMaxShortageMemory) &&
-                          (!has_live_feeds || std::ranges::any_of(upstreams_, is_heard)) &&
+                          (live_feed_count == 0 || std::ranges::any_of(upstreams_, is_heard)) &&
                           std::ranges::none_of(upstreams_, is_lossy);
+  is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
+  for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }
 
-Instant UpstreamRouter::review(Instant now, SearchBudget& budget, bool& has_health_changed) {
-  if (has_gateway_shortage_) budget.drain();
-  // That takes a second to report, and a brief stall must not cost the tokens for the next fault.
-  const bool has_late_upstreams = self_->role == Role::kEdge && has_majority(now, [](const LinkReceiver& link) {
-                                    return link.get_condition() == LinkCondition::kOverloaded;
-                                  });
-  if (is_throttled_ == budget.covers_one_search()) {
-    is_throttled_ = !is_throttled_;
-    spdlog::debug("the search budget {}", is_throttled_ ? "is exhausted" : "has recovered");
-  }
+Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   for (const auto& [name, upstream] : upstreams_) {
-    upstream->set_throttled(is_throttled_ || has_late_upstreams);
     if (!upstream->review_health(now)) continue;
     has_health_changed = true;
-    if (!upstream->get_link().is_healthy(now))
-      budget.spend_tokens(1 + kLinkFlapCost * upstream->get_link().count_recent_failures(now));
+    failure_count_ += upstream->get_link().is_healthy(now) ? 0 : 1;
   }
   if (!link_states_) return kNever;
   link_states_->expire(now);
   publish_link_state(now);
   if (route_version_ != link_states_->get_version() && now >= route_budget_.get_ready_time()) {
     route_version_ = link_states_->get_version();
-    route_budget_.spend(now, config_->delay, kRouteComputationCost);
+    if (is_short_of_cpu_ || is_in_large_mesh())
+      route_budget_.spend(now, config_->delay, kRouteComputationCost * (is_damped_ ? 2 : 1));
   }
   for (const NodeConfig* gateway : gateways_) {
     LinkSender* link = gateway->region != self_->region ? find_downstream_(gateway->name) : nullptr;
@@ -216,8 +239,8 @@ std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const Feed
     for (const auto& [node, cost] : link_states_->rank_upstreams(feed, node_ranking_)) {
       if (Upstream* upstream = find_upstream(node->name))
         candidates.push_back({&upstream->get_link(), cost.has_value(),
-                              hash_text(node->region, node->role == Role::kIngest ? 1 : 0), node->role == Role::kIngest,
-                              make_node_key(node->name)});
+                              hash_text(node->region, node->role == Role::kIngest ? 1 : 0),
+                              node->role == Role::kIngest});
     }
     return candidates;
   }

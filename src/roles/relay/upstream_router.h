@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "control/routing/churn_limiter.h"
 #include "control/routing/link_state.h"
 #include "control/routing/range_scheduler.h"
 #include "roles/relay/upstream.h"
@@ -35,11 +36,19 @@ class UpstreamRouter {
   // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
   bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
 
-  void review_gateway_shortage(Instant now, bool has_live_feeds);
+  // While this is set, link state is sent and routes are computed at a limited rate.
+  void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
+  // See ChurnLimiter. Call review_churn before review.
+  void review_churn(Instant now, size_t live_feed_count, bool is_late);
+  // An edge of a large region is damped too, while most of its gateways say that they are overloaded.
+  bool is_damped() const { return is_damped_; }
   // As in the LinkProgress of an edge.
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
+  // True for a gateway whose links to the others are probed at less than the full rate, if the network has enough feeds
+  // for their searches to raise that rate on all of them.
+  bool is_in_large_mesh() const;
   // Updates the links' health and the link state. Returns when to call it again.
-  Instant review(Instant now, SearchBudget& budget, bool& has_health_changed);
+  Instant review(Instant now, bool& has_health_changed);
   // Valid until the next call.
   std::span<const RangeScheduler::Candidate> find_candidates(const std::string& feed);
   // Sends the links' due reports.
@@ -82,7 +91,13 @@ class UpstreamRouter {
 
   uint64_t route_version_ = 0;  // That of `link_states_`, as often as route_budget_ allows.
   RetryBudget route_budget_;
-  bool is_throttled_ = false;  // See SearchBudget::covers_one_search.
+  bool is_short_of_cpu_ = false;
+  ChurnLimiter churn_limiter_;
+  Instant congestion_start_ = kNever;
+  size_t failure_count_ = 0;         // Since the last review_churn.
+  bool is_in_large_region_ = false;  // Only for an edge.
+  Instant upstream_overload_time_ = kLongAgo;
+  bool is_damped_ = false;
   Instant gateway_shortage_time_ = kLongAgo;
   bool has_gateway_shortage_ = false;
   std::map<std::string, Ranking> rankings_;

@@ -74,7 +74,7 @@ class Subscriber::State final : public SubscriberHost {
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
         release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity, options.early_release),
-        scheduler_(feed_, {.has_common_last_mile = true}, search_budget_),
+        scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
         selector_(options.pinned_edge
                       ? create_pinned_edge_selector(environment, *options.pinned_edge, options.feed, *this)
@@ -369,11 +369,7 @@ class Subscriber::State final : public SubscriberHost {
     feed_.expire(now - kLateRepairTimeout);
     const bool is_paused = selector_->is_paused();
     const SiteBudget::Decision site = update_site(now);
-    scheduler_.set_narrow(site.is_site_narrow);
-    scheduler_.set_paused(is_paused);
-    SearchBudget::FeedCounts counts;
-    scheduler_.add_to_counts(counts);
-    search_budget_.refill(now, get_delay(), counts);
+    scheduler_.set_share({.has_room = !site.is_site_narrow, .may_search = !is_paused});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
     const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
@@ -587,7 +583,6 @@ class Subscriber::State final : public SubscriberHost {
   ReportResender resender_;
   Suspension suspension_;
   ReleaseBuffer release_buffer_;
-  SearchBudget search_budget_;
   RangeScheduler scheduler_;
   DemandMeter demand_meter_;
   std::optional<SiteBudget::Member> site_;

@@ -22,7 +22,6 @@ enum class TestResult : uint8_t { kPending, kPassed, kFailed };
 struct SourceState {
   const Offer* offer = nullptr;  // Null until the upstream has answered a pull. Valid until the next message or pull.
   Instant heard_time = kLongAgo;
-  Instant recovery_time = kLongAgo;  // When the link last came up.
   Duration round_trip{};
   LinkCondition condition = LinkCondition::kGood;
   TestResult train = TestResult::kPending;

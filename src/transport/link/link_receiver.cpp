@@ -89,6 +89,7 @@ FeedPull* LinkReceiver::find_pull(const std::string& feed) {
 void LinkReceiver::set_pull(Instant now, Feed& feed, const Pull& new_pull) {
   FeedPull* pull = find_pull(feed.get_name());
   if (new_pull == (pull != nullptr ? pull->get_pull() : Pull{})) return;
+  ++pull_change_count_;
   if (!is_healthy(now)) known_failure_time_ = get_failure_time();
   renew_pulls();
   std::erase(cancelled_feeds_, feed.get_name());
@@ -148,7 +149,6 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
   const bool is_held_down = damper_.is_held_down(now) || now - overload_time_ < 6 * delay_;
   return {.offer = pull != nullptr && pull->get_offer() ? &*pull->get_offer() : nullptr,
           .heard_time = last_heard_time_,
-          .recovery_time = recovery_time_ != kNever ? recovery_time_ : kLongAgo,
           .round_trip = round_trip,
           .condition = condition_,
           .train = train,
@@ -188,10 +188,10 @@ Duration LinkReceiver::get_keepalive_period() const {
   // A pull that the upstream has not answered was lost or is not permitted yet, or else the upstream is overloaded.
   // Edges and subscribers are many, and fail over together.
   const bool can_wait = paths_.size() == 1 && idle_interval_ > period && delay_ > kLongDelay;
+  // The pull has a copy on each path, and quick repetitions would be most of a search's cost.
+  if (has_unanswered_pull() && paths_.size() > 1 && is_in_large_mesh_) return period;
   if (has_unanswered_pull())
-    return is_throttled_ && paths_.size() > 1
-               ? period
-               : std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
+    return std::clamp((keepalive_time_ - pull_change_time_) / 2, period / (can_wait ? 2 : 6), period);
   // The first reports are also the first samples of the clock.
   const bool is_established = paths_.size() == 1 && keepalive_time_ - first_pull_time_ > 4 * period;
   return is_established && idle_interval_ > period ? get_relaxed_keepalive_interval(delay_) : period;

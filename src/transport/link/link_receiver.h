@@ -39,6 +39,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     permitted_epochs_ = std::move(earlier);
   }
   void set_damping(bool damps) { damps_ = damps; }
+  void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
   // neither asks for frequent probes nor repeats its reports quickly.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
@@ -47,6 +48,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   void set_receiver_limited(Instant now, bool is_limited);
   // Limits the credit of all paths together.
   void set_site_rate(DataRate rate) { site_rate_ = rate; }
+  // How many pulls have begun, changed or ended since the last call.
+  size_t take_pull_change_count() { return std::exchange(pull_change_count_, 0); }
 
   const std::string& get_peer_name() const override { return peer_name_; }
   SourceState get_state(Instant now, const Feed& feed) const override;
@@ -85,8 +88,6 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Instant get_input_time(Instant now) const {
     return network_ != nullptr ? std::min(now, network_->get_input_time()) : now;
   }
-  // As FlapDamper::get_penalty.
-  double count_recent_failures(Instant now) const { return damper_.get_penalty(now); }
   Instant get_last_heard_time() const { return last_heard_time_; }
   // How far the round trip exceeds the shortest one on this connection.
   Duration get_queue_delay() const { return round_trip_ - std::min(round_trip_, min_round_trip_); }
@@ -174,10 +175,12 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   Instant interruption_time_ = kLongAgo;  // When the last silence of all paths ended.
   FlapDamper damper_;
   bool damps_ = true;
+  bool is_in_large_mesh_ = false;
   bool has_gateway_shortage_ = false;
   bool is_throttled_ = false;
   bool is_receiver_limited_ = false;
   bool has_news_ = false;
+  size_t pull_change_count_ = 0;
   uint32_t pull_count_ = 0;
   Duration min_round_trip_ = Duration::max();
   Duration active_time_{};

@@ -45,7 +45,7 @@ TEST(LateSearchTest, TheSearchGoesOnAfterAGuess) {
 TEST(LateSearchTest, ARouteThroughAnotherRegionNeedsNoOfferOnceTheMarginIsShort) {
   SchedulerFixture fixture(2, kGatewayPolicy);
   fixture.candidates[1].group = 1;
-  fixture.scheduler.set_narrow(true);
+  fixture.scheduler.set_share({.has_room = false});
   fixture.run_for(kDelay);
   stop_input(fixture);
   fixture.sources[1].offer.penalty = Offer::kUntested;
@@ -103,9 +103,9 @@ TEST(LateSearchTest, ASubscriberLeavesAnEdgeThatReportsItsOwnFaultForASuspectOne
   }
 }
 
-TEST(LateSearchTest, AGatewayWithoutTokensPassesTwoSiblingsThatPullFromIt) {
+TEST(LateSearchTest, AGatewayThatMayNotSearchPassesTwoSiblingsThatPullFromIt) {
   SchedulerFixture fixture(3, kGatewayPolicy);
-  fixture.keeps_budget_empty = true;
+  fixture.scheduler.set_share({.may_search = false});
   fixture.sources[0].offer.path = fixture.sources[1].offer.path = {SchedulerFixture::kOwnKey, make_node_key("sibling")};
   fixture.run_for(kDelay);
   EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[2]);

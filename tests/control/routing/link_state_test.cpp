@@ -114,8 +114,10 @@ double measure_flood_size(size_t gateway_count) {
   return static_cast<double>(copy_count) / kVersionCount;
 }
 
-TEST(LinkStateFloodTest, EachVersionHasAFewForwardersInANetworkOfAnySize) {
-  for (const size_t gateway_count : {4UL, 12UL, 42UL, 100UL}) {
+TEST(LinkStateFloodTest, AllGatewaysOfASmallNetworkForward) { EXPECT_EQ(measure_flood_size(12), 11 * 10); }
+
+TEST(LinkStateFloodTest, ALargeNetworkHasAFewForwardersForEachVersion) {
+  for (const size_t gateway_count : {42UL, 100UL}) {
     const double forwarder_count = measure_flood_size(gateway_count) / static_cast<double>(gateway_count - 2);
     EXPECT_GT(forwarder_count, 1.5);
     EXPECT_LT(forwarder_count, 3.5);

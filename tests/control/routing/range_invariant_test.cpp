@@ -102,8 +102,11 @@ RC_GTEST_PROP(RangeInvariantTest, RangesCoverTheDemandAndAreDisjointUnlessTheFee
     // After a gap, the slots of the next half delay may be skipped.
     RC_ASSERT(pulls.front().begin <= std::max(node.now + node.get_margin(), gap_time + kDelay / 2));
     RC_ASSERT(pulls.back().end == kNever);
+    if (node.get_margin() < kDelay * 7 / 10 + SchedulerFixture::kStep) {
+      RC_ASSERT(pulls.size() <= 1U + RangeScheduler::kMaxHedgeCount);
+      if (pulls.front().end == kNever) return;
+    }
     RC_ASSERT(pulls.size() <= 2U);
-    if (node.get_margin() < kDelay * 7 / 10 + SchedulerFixture::kStep && pulls.front().end == kNever) return;
     if (pulls.size() == 1) return;
     RC_ASSERT(pulls[1].begin >= pulls[0].end);
     RC_ASSERT(pulls[1].begin <= std::max(pulls[0].end, gap_time + kDelay / 2));

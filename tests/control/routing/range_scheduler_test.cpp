@@ -70,19 +70,6 @@ TEST_F(RangeSchedulerTest, AnOfferThatPassesThroughThisNodeIsNotUsed) {
   EXPECT_FALSE(sources[1].was_live);
 }
 
-TEST_F(RangeSchedulerTest, AStaleOfferThroughASiblingThatPullsFromThisNodeIsNotUsed) {
-  const NodeKey sibling = make_node_key("sibling");
-  candidates[1].key = sibling;
-  sources[1].offer.path = {kOwnKey, sibling};
-  sources[2].offer.path = {sibling, make_node_key("remote")};
-  sources[0].state.is_failing = true;
-  run_for(kDelay);
-  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
-  sources[2].offer.path = {make_node_key("remote")};
-  run_for(kFailoverTime);
-  EXPECT_EQ(scheduler.get_current_source(), &sources[2]);
-}
-
 TEST_F(RangeSchedulerTest, ASourceIsLeftAtOnceWhenItStartsToPullFromThisNode) {
   sources[0].offer.path = {kOwnKey, make_node_key("sibling")};
   run_step();
@@ -130,70 +117,22 @@ TEST_F(RangeSchedulerTest, NeedsCandidatesOnlyWhenLateIfReachableSourcesShareALa
   EXPECT_TRUE(scheduler.needs_candidates());
 }
 
-TEST_F(RangeSchedulerTest, AFeedWithoutTokensLeavesOnlyASourceWithoutSupply) {
-  keeps_budget_empty = true;
-  run_step();
-  sources[0].offer.penalty = kFailingPenalty;
+TEST_F(RangeSchedulerTest, ASearchThatDoesNotHelpReturnsToTheUsualRouteAndIsRepeatedLater) {
+  sources[0].offer.penalty = 2 * kFailingPenalty;
+  sources[1].offer.penalty = sources[2].offer.penalty = kFailingPenalty;
   lag = kDelay * 19 / 20;
-  run_for(2 * kDelay);
-  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
-  EXPECT_EQ(count_pulls(PullMode::kQuery), 1);
-  sources[0].offer.penalty = Offer::kNoSupply;
-  run_for(kFailoverTime);
-  EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
-}
-
-TEST_F(RangeSchedulerTest, ManySearchingFeedsDoNotHedgeAndTellThePeers) {
-  other_feed_counts = {.live_count = 8, .searching_count = 8};
-  lag = kDelay * 7 / 10;
   run_for(kDelay);
-  EXPECT_FALSE(sources[1].was_live || sources[2].was_live);
-  EXPECT_TRUE(feed.get_offer().is_busy);
-  other_feed_counts.searching_count = 1;
-  run_for(kFailoverTime);
-  EXPECT_EQ(count_pulls(PullMode::kLive), 1);
-  lag = 0s;
-  run_for(kFailoverTime);
-  lag = kDelay * 7 / 10;
-  run_for(kDelay * 3 / 5);
-  EXPECT_EQ(count_pulls(PullMode::kLive), 2);
-  EXPECT_FALSE(feed.get_offer().is_busy);
-}
-
-TEST(RangeSchedulerSearchTest, WithFewTokensTheGroupsAreQueriedInTurnUntilOneHasSupply) {
-  SchedulerFixture fixture(7, {.own_key = SchedulerFixture::kOwnKey});
-  for (size_t index = 4; index < 7; ++index) fixture.candidates[index].group = 1;
-  fixture.run_for(SchedulerFixture::kDelay);
-  fixture.other_feed_counts = {.live_count = 64, .lagging_count = 64, .searching_count = 64};
-  fixture.budget.spend_tokens(SearchBudget::kCapacity * 3 / 4);
-  fixture.run_step();
-  for (size_t index = 0; index < 4; ++index) fixture.sources[index].offer.penalty = kFailingPenalty;
-  fixture.run_for(SchedulerFixture::kDelay / 20);
-  EXPECT_TRUE(fixture.sources[1].is_queried());
-  EXPECT_EQ(fixture.count_pulls(PullMode::kQuery), 1);
-  fixture.run_for(SchedulerFixture::kDelay / 8);
-  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[4]);
-  EXPECT_EQ(fixture.sources[2].pull, Pull{});
-}
-
-TEST(RangeSchedulerSearchTest, ASubscriberLeavesADeadEdgeWithoutProofForAStandbyThatHasRecoveredEarlier) {
-  SchedulerFixture fixture(2, {.has_common_last_mile = true});
-  fixture.sources[1].state.recovery_time = fixture.now;
-  fixture.sources[1].state.is_held_down = true;
-  fixture.run_for(SchedulerFixture::kDelay);
-  fixture.has_heartbeat = fixture.sources[0].has_heartbeat = fixture.sources[1].has_heartbeat = false;
-  fixture.sources[1].offer.heartbeat_slot = kLongAgo;
-  fixture.sources[0].state.is_silent = true;
-  fixture.sources[0].heard_time = fixture.now - SchedulerFixture::kDelay / 15;
-  fixture.run_for(SchedulerFixture::kStep);
-  fixture.run_for(SchedulerFixture::kDelay / 10);
-  fixture.sources[0].state.is_down = true;
-  fixture.run_for(SchedulerFixture::kDelay / 16);
-  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+  ASSERT_EQ(scheduler.get_current_source(), &sources[1]);
+  run_for(2 * kDelay);
+  EXPECT_EQ(sources[0].pull, Pull{PullMode::kLive});
+  EXPECT_EQ(count_pulls(PullMode::kNone), 2);
+  run_for(kDelay * 3 / 2);
+  EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
 }
 
 TEST(RangeSchedulerSearchTest, AFeedWithoutSupplySettlesOnTheFirstFewUpstreams) {
   SchedulerFixture fixture(30, {.own_key = SchedulerFixture::kOwnKey});
+  fixture.scheduler.set_share({.search_width = 2});
   for (FakeSource& source : fixture.sources) source.offer.penalty = Offer::kNoSupply;
   fixture.feed.demand = {.query_end = kNever};
   fixture.run_for(SchedulerFixture::kDelay);
@@ -201,7 +140,7 @@ TEST(RangeSchedulerSearchTest, AFeedWithoutSupplySettlesOnTheFirstFewUpstreams) 
   fixture.run_for(SchedulerFixture::kDelay);
   EXPECT_EQ(fixture.feed.get_offer_version(), offer_version);
   EXPECT_EQ(fixture.feed.get_offer().penalty, Offer::kNoSupply);
-  EXPECT_EQ(fixture.count_pulls(PullMode::kQuery), 4);
+  EXPECT_EQ(fixture.count_pulls(PullMode::kQuery), 2);
 }
 
 TEST(RangeSchedulerSearchTest, ASubscriberLeavesAFailingLinkOnlyForOneWithoutLoss) {
@@ -246,8 +185,8 @@ TEST_F(RangeSchedulerTest, AnOverloadedNodeLeavesASourceWithoutSupply) {
   EXPECT_EQ(scheduler.get_current_source(), &sources[1]);
 }
 
-TEST_F(RangeSchedulerTest, ALateFeedHasOneHedgeThatEndsWithTheLag) {
-  for (const auto& [percent, live_count] : {std::pair(35, 1), {50, 2}, {70, 2}}) {
+TEST_F(RangeSchedulerTest, HedgesGrowWithTheLagAndEndWithIt) {
+  for (const auto& [percent, live_count] : {std::pair(35, 1), {50, 2}, {70, 3}}) {
     lag = kDelay * percent / 100;
     run_for(kDelay * 2 / 5);
     EXPECT_EQ(count_pulls(PullMode::kLive), live_count) << percent;
@@ -396,13 +335,12 @@ TEST_F(EdgeSchedulerTest, ReportsALateFeedAfterTwoLinksHaveFailedInTurn) {
 
 // A gateway with real links, whose only upstream is the next gateway of a cycle.
 struct CycleNode : TestRelay {
-  explicit CycleNode(const std::string& name) : range_scheduler(feed, {.own_key = make_node_key(name)}, budget) {
+  explicit CycleNode(const std::string& name) : range_scheduler(feed, {.own_key = make_node_key(name)}) {
     feed.demand = {};
     upstream.set_pull(now, feed, {});
   }
 
   Downstream& downstream = add_downstream(true);
-  SearchBudget budget;
   RangeScheduler range_scheduler;
 };
 

@@ -57,7 +57,7 @@ class SchedulerFixture {
   static constexpr Duration kStep = 5ms;
   static constexpr NodeKey kOwnKey = make_node_key("self");
 
-  SchedulerFixture(size_t source_count, const RangeScheduler::Policy& policy) : scheduler(feed, policy, budget) {
+  SchedulerFixture(size_t source_count, const RangeScheduler::Policy& policy) : scheduler(feed, policy) {
     for (size_t index = 0; index < source_count; ++index) candidates.push_back({&sources.emplace_back()});
     feed.demand.first_slot = now + kDelay;
   }
@@ -79,10 +79,6 @@ class SchedulerFixture {
       if (source.has_heartbeat) source.offer.heartbeat_slot = now + kDelay;
     }
     scheduler.update(now, candidates, is_overloaded);
-    SearchBudget::FeedCounts counts = other_feed_counts;
-    scheduler.add_to_counts(counts);
-    budget.refill(now, kDelay, counts);
-    if (keeps_budget_empty) budget.drain();
   }
   void run_for(Duration duration) {
     for (const Instant end_time = now + duration; now < end_time;) run_step();
@@ -98,13 +94,10 @@ class SchedulerFixture {
   Feed feed{"feed", {kDelay, DataRate::from_mbps(10)}};
   std::deque<FakeSource> sources;
   std::vector<SourceCandidate> candidates;
-  SearchBudget budget;
-  SearchBudget::FeedCounts other_feed_counts;  // Of the other feeds that share `budget`.
   RangeScheduler scheduler;
   Duration lag{};  // From a packet's timestamp to its arrival.
   bool has_heartbeat = true;
   bool is_overloaded = false;
-  bool keeps_budget_empty = false;
 
  private:
   EpochId epoch_ = make_epoch_id("feed", uint64_t{1} << 32);

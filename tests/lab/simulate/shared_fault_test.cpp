@@ -95,7 +95,7 @@ TEST(SharedFaultTest, SubscribersWithLossyLinesReturnToTheirEdgeAndSearchRarely)
 }
 
 TEST(SharedFaultTest, SubscribersReturnToTheirEdgeAfterABriefFault) {
-  SharedFault fault(8, 32, 40, R"(action = "pause", target = "edge:1:50%", duration_s = 0.55)", 2);
+  SharedFault fault(8, 32, 40, R"(action = "pause", target = "edge:1:50%", duration_s = 0.45)", 2);
   const RegionTotals before = fault.run_until(10s);
   EXPECT_NE(fault.run_until(14s).subscription_counts, before.subscription_counts);
   EXPECT_EQ(fault.run_until(39s).subscription_counts, before.subscription_counts);

@@ -13,7 +13,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kDelay = 2500ms;
-// From the subscription to the first packet.
+// From the subscription to the first packet: before the first pause of SearchBackoff, during it, and during the second.
 constexpr std::array kWaitingTimes{1000ms, 5500ms, 14500ms};
 
 // Two regions and a subscriber of "feed". The nodes whose names begin with `stale_prefix` start without that feed.
