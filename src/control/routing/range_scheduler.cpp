@@ -49,7 +49,7 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
     }
     ratings.push_back(rating);
     // No later candidate can be better.
-    if (candidate.source == current_ && pulls_.size() == 1 && now >= search_end_ && ratings.back().penalty == 0) break;
+    if (get_ordered_variant() == 0 && candidate.source == current_ && pulls_.size() == 1 && now >= search_end_ && ratings.back().penalty == 0) break;
   }
   return ratings;
 }
@@ -233,7 +233,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
                 rate_candidates(now, candidates)};
   if (const SourceRating* current = review.find_rating(current_); current == nullptr || current->state.offer != nullptr)
     is_source_busy_ = current != nullptr && current->state.offer->is_busy;
-  const SourceRating* chosen = choose_source(review);
+  const SourceRating* chosen = get_ordered_variant() > 0 ? choose_parents(review) : choose_source(review);
   PullList pulls;
   if (is_live) {
     for (const SourceRating& rating : review.ratings) record_contact(rating.state.heard_time);
@@ -242,7 +242,8 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
       review.ratings = rate_candidates(now, candidates);
       chosen = review.find_rating(current_);
     }
-    choose_hedges(review, chosen);
+    if (get_ordered_variant() == 0) choose_hedges(review, chosen);
+    if (get_ordered_variant() > 0 && !hedges_.empty()) previous_ = nullptr;
     review_handover(review, chosen);
     if (previous_ != nullptr) pulls.emplace_back(previous_, Pull{.mode = PullMode::kLive, .end = handover_slot_});
     if (current_ != nullptr) pulls.emplace_back(current_, Pull{PullMode::kLive, std::max(handover_slot_, first_slot_)});
@@ -250,7 +251,11 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   }
   // A fault that comes and goes must not start the search over each time.
   if (chosen != nullptr && has_fault(review, *chosen)) search_end_ = now + get_delay() / 4;
-  add_queries(review, chosen, pulls);
+  if (get_ordered_variant() == 0) {
+    add_queries(review, chosen, pulls);
+  } else if (!is_live && chosen != nullptr) {
+    pulls.emplace_back(chosen->get_source(), Pull{PullMode::kQuery});
+  }
   set_pulls(now, std::move(pulls));
   update_offer(review, chosen);
 

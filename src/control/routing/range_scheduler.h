@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "control/routing/search_backoff.h"
 #include "control/routing/source_rating.h"
+#include "transport/connection/retry_budget.h"
 
 namespace feedrelay {
 
@@ -90,6 +92,10 @@ class RangeScheduler {
     const SourceRating* find_rating(const FeedSource* source) const;
   };
 
+  static int get_ordered_variant();
+  const SourceRating* find_next_parent(const Review& review) const;
+  void reject_parent(const Review& review, const SourceRating& rating);
+  const SourceRating* choose_parents(const Review& review);
   Duration get_delay() const { return feed_.get_parameters().delay; }
   Duration get_timeout() const;
   Duration get_late_margin() const { return usual_margin_ * 3 / 5; }
@@ -144,6 +150,11 @@ class RangeScheduler {
   Instant fault_since_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
   Instant search_end_ = kLongAgo;
+  std::map<const FeedSource*, Instant> rejection_times_;
+  uint64_t failed_group_ = 0;
+  Instant failed_group_time_ = kLongAgo;
+  Instant second_time_;
+  RetryBudget replacement_budget_;
   Share share_;
   SearchBackoff backoff_;
   SearchBackoff hedge_backoff_;
