@@ -189,9 +189,10 @@ bool RangeScheduler::has_pull(const FeedSource* source) const {
 
 bool RangeScheduler::needs_query(const Review& review, const SourceRating* chosen, const SourceRating& rating) const {
   if (is_assigned(rating.get_source()) || rating.state.is_down || is_paused_) return false;
-  // An upstream that lacks capacity does no work for a node that does not need the feed itself.
+  // A gateway that lacks capacity does no work for a node that does not need the feed itself. An ingest has no search to
+  // pass on, and its offer tells the node's peers whether the venue has room.
   if (feed_.demand.first_slot == kNever && rating.state.condition == LinkCondition::kOverloaded &&
-      !has_pull(rating.get_source()))
+      !rating.candidate->is_ingest && !has_pull(rating.get_source()))
     return false;
   if (chosen == nullptr || &rating == chosen) return true;
   const uint32_t bound = rating.get_penalty_bound();
