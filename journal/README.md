@@ -32,6 +32,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Sites: several feeds on one short queue](sites.md)
 - [Shedding load](overload.md)
 - [Telling a full uplink from policed sites](uplink-experiment.md)
+- [Admission by cost, and the reaction to a stall](unmerged-backpressure.md)
 - [Spending the delay before shedding](slack-scheduler.md)
 - [What the protocol does when CPU time runs out](cpu-shortage.md)
 - [Stalls of a virtual CPU](cpu-stalls.md)

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kTsPacketBytes = 188;
 // A receiver acknowledges every 10 ms, and repeats its loss reports at least 20 ms apart.
 constexpr Duration kFeedbackDelay = 30ms;
+// How long an acknowledgement may wait in the socket of a host that is running.
+constexpr Duration kMaxReadDelay = 1s;
 // Each new packet earns one retransmission, so loss reports can at most double a receiver's traffic.
 constexpr int kMaxRepairCredit = 4096;
 // For a sparse stream, whose few packets may each need several.
@@ -54,8 +56,11 @@ void SrtSendBuffer::acknowledge(Instant arrival_time, int64_t end_index, std::op
     const Entry& entry = sent_.front();
     const bool is_in_doubt = (entry.is_in_doubt && !is_joining) || feedback_time_ < entry.send_time;
     has_acknowledgement_ = true;
+    // This host has sent it too late for any receiver to acknowledge it in time.
+    const bool is_late =
+        entry.send_count == 1 && !entry.was_blocked && entry.due_time - entry.send_time < get_acknowledgement_timeout();
     if (is_in_doubt && arrival_time - timing.one_way_delay > entry.due_time)
-      count_loss(entry, counters_.unconfirmed_payloads);
+      count_loss(entry, is_late ? counters_.late_payloads : counters_.unconfirmed_payloads);
     if (entry.offset + entry.size == entry.payload->size() && last_lost_payload_ != entry.payload_number)
       count_unwritten(entry, -1);
   }
@@ -79,9 +84,12 @@ void SrtSendBuffer::expire_packets(Instant now, bool is_blocked) {
   for (; !waiting_.empty() && !can_arrive(now, waiting_.front()); waiting_.pop_front())
     count_loss(waiting_.front(), blames_receiver ? counters_.blocked_payloads : counters_.late_payloads);
   const Duration timeout = get_acknowledgement_timeout();
-  // This host may have stalled, and have yet to read the acknowledgements.
-  for (; !sent_.empty() && sent_.front().due_time + timeout + 1s < now; sent_.pop_front())
+  // After a stall of any length, this host has yet to read the acknowledgements.
+  if (now - std::exchange(expiry_check_time_, now) > kMaxReadDelay) stall_end_time_ = now;
+  while (!sent_.empty() && std::max(sent_.front().due_time, stall_end_time_) + timeout + kMaxReadDelay < now) {
     count_loss(sent_.front(), counters_.unconfirmed_payloads);
+    sent_.pop_front();
+  }
 
   // Only a later packet reveals a loss to the receiver, and not every receiver repeats its reports.
   if (sent_.empty() || now - timeout_repair_time_ < timeout) return;
@@ -122,9 +130,11 @@ void SrtSendBuffer::take_transmissions(Instant now, size_t max_count, std::optio
     FEEDRELAY_CHECK(index >= next_index_);
     if (!has_window(now, index)) {
       was_blocked_ = true;
+      full_window_time_ = now;
       return;
     }
     entry.index = index;
+    entry.was_blocked = full_window_time_ >= entry.send_time;
     entry.send_time = first_transmission_time_ = now;
     entry.send_count = 1;
     entry.key = key;

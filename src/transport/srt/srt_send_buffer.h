@@ -42,6 +42,7 @@ class SrtSendBuffer {
     uint8_t send_count = 0;
     std::optional<SrtKeyIndex> key;
     bool is_in_doubt = false;  // It was reported as lost, or its acknowledgement is overdue.
+    bool was_blocked = false;  // It has waited for the receiver's window.
     bool is_repair_queued = false;
 
     Bytes get_bytes() const { return Bytes(*payload).subspan(offset, size); }
@@ -118,6 +119,9 @@ class SrtSendBuffer {
   int repair_credit_ = 0;
   Instant first_transmission_time_ = kLongAgo;  // Of the newest packet.
   Instant feedback_time_ = kLongAgo;
+  Instant expiry_check_time_ = kNever;
+  Instant stall_end_time_ = kLongAgo;
+  Instant full_window_time_ = kLongAgo;
   Instant timeout_repair_time_ = kLongAgo;
   bool has_acknowledgement_ = false;
   bool was_blocked_ = false;
