@@ -259,7 +259,7 @@ def test_an_interrupted_run_leaves_no_process_and_no_bulk_data(start_run, signal
     run = start_run(format_scenario(60, [format_event(0, "pause", "edge:0:0")], archives=2), "--work-dir", "work")
     nodes = run.read_nodes()
     data_directory = run.directory / "work/cluster/data"
-    wait_until(lambda: any(path.is_file() for path in data_directory.rglob("*")), "bulk data exists")
+    wait_until(lambda: any(file_names for _, _, file_names in os.walk(data_directory)), "bulk data exists")
     assert {node["pid"] for node in nodes.values()} < set(run.list_processes())
 
     run.process.send_signal(signal_number)

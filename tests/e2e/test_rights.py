@@ -29,8 +29,16 @@ def list_states(network):
 
 
 def copy_operator_directory(network, tmp_path):
-    """Returns the network.toml of a copy, whose changes no node can read."""
-    return shutil.copytree(network.directory, tmp_path / "operator") / "network.toml"
+    """Returns the network.toml of a copy, whose changes no node can read.
+
+    The copy has only the operator's files. Running nodes create and rename their own at any time.
+    """
+    for pattern in ("*.toml", "keys/*.toml", "grants/*"):
+        for path in network.directory.glob(pattern):
+            destination = tmp_path / "operator" / path.relative_to(network.directory)
+            destination.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(path, destination)
+    return tmp_path / "operator/network.toml"
 
 
 def start_publisher(network, profile_path, feed="feed-0"):
@@ -157,6 +165,8 @@ def test_feed_continues_without_revoked_nodes_and_the_archive_gets_nothing(netwo
     live_feed.assert_complete()
 
     def count_stored_packets(name):
+        # A running archive renames temporary files between the listing and the read.
+        network.stop_process(name, signal.SIGKILL)
         paths = [path for path in (network.directory / f"{name}.data").rglob("*") if path.is_file()]
         return sum(path.read_bytes().count(b"0" * (PACKET_BYTES - 8)) for path in paths)
 
