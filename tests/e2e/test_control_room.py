@@ -200,14 +200,16 @@ def test_the_page_counts_the_packets_that_the_lab_finds_missing(browser, start_r
         format_event(4, "kill", "edge:0:0", duration_s=3),
         format_event(10, "cut", "access:25%", duration_s=7, gaps_allowed=True),
     ]
-    run = start_run(format_scenario(29, events), "--work-dir", "work")
+    # The silence of a subscription is only a warning while its holder has another one of the same feed.
+    scenario = format_scenario(29, events).replace("rights_holders = 4", "rights_holders = 8")
+    run = start_run(scenario, "--work-dir", "work")
     nodes = run.read_nodes()
     start_time = time.monotonic()
     browser.get(nodes["gateway:1:1"]["admin_url"])
-    affected_times = []
+    first_times = {}  # By cause.
     while (elapsed_s := time.monotonic() - start_time) < 28:
-        if read_texts(browser, "#problems .badge") not in ([], ["host"]):
-            affected_times.append(elapsed_s)
+        for cause in set(read_texts(browser, "#problems .badge")) - {"host"}:
+            first_times.setdefault(cause, elapsed_s)
         rows = read_rows(browser, "#gaps")
         time.sleep(0.2)
     recorded_gaps = list_gaps(run.directory / "work/cluster/network.toml")
@@ -217,4 +219,5 @@ def test_the_page_counts_the_packets_that_the_lab_finds_missing(browser, start_r
     assert [row[3] for row in rows] == ["last mile"] * 2
     assert sum(int(row[5].replace(",", "")) for row in rows) == packets["excused"]
     assert sorted(row[1] for row in rows) == sorted(gap["client"] for gap in recorded_gaps)
-    assert affected_times and affected_times[0] > 10, "the failover of the edge is no outage, and the cut is one"
+    assert "unreported" in first_times, "the cut is an outage while it lasts"
+    assert min(first_times.values()) > 10, "the failover of the edge is no outage"

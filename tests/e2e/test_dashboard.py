@@ -91,6 +91,16 @@ def test_dims_the_figures_of_a_gateway_without_current_records(browser, network)
     assert "stale" in browser.execute_script("return document.body.className")
 
 
+def test_an_outage_is_shown_while_the_gateway_collects_summaries(browser, network):
+    view = create_large_view()
+    show_view(browser, network, view)
+    add_outage(view, ["holder"], "europe")
+    view["problems"].append({"severity": "failure", "subject": "edge-777", "detail": "unreachable"})
+    replace_view(browser, {**view, "settled": False})
+    wait_until(lambda: read_texts(browser, "#headline") == ["1 rights-holder affected"], "the outage is shown")
+    assert read_texts(browser, "#problems li b") == ["europe"]
+
+
 def test_the_filter_finds_what_a_feed_card_shows(browser, network):
     view = create_large_view()
     view["feeds"][3]["affected_subscriptions"] = 1

@@ -86,3 +86,9 @@ export function renderHealth(view) {
     rows.push(createElement("li", { class: "neutral" }, `${view.problems.length - rows.length} more`));
   render("problems", rows);
 }
+
+// Outages come from the delivery records. Only the other problems depend on the summaries that are still missing.
+export function renderUnsettledHealth(view) {
+  if (view.state !== "affected") return renderState("Collecting reports", "neutral");
+  renderHealth({ ...view, problems: view.problems.filter((problem) => problem.severity === "outage") });
+}

@@ -1,7 +1,7 @@
 // Polls /network while the page is visible, and renders it.
 import { pairPaths, renderMap, renderPaths } from "./backbone.js";
 import { render } from "./dom.js";
-import { renderHealth, renderState } from "./health.js";
+import { renderHealth, renderState, renderUnsettledHealth } from "./health.js";
 import { History } from "./history.js";
 import { updateLookup } from "./lookup.js";
 import { createNodePager, renderNodes, renderRegions } from "./nodes.js";
@@ -53,7 +53,7 @@ async function refreshView() {
   if (document.hidden) return renderState("Paused", "neutral");
   const fetched = await fetchDocument("network");
   if (!fetched) return renderState("The gateway does not answer", "bad", describeSilence());
-  if (!fetched.settled) return renderState("Collecting reports", "neutral");
+  if (!fetched.settled) return renderUnsettledHealth(fetched);
   view = fetched;
   viewTime = performance.now();
   renderView();
