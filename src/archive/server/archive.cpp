@@ -124,7 +124,7 @@ class Archive::State {
     const Identity& peer = connection.get_peer();
     const auto session_count = std::ranges::count_if(
         sessions_, [&](const ArchiveSession& session) { return session.get_peer().serial == peer.serial; });
-    if (!context_ || static_cast<size_t>(session_count) >= kMaxSessionsPerCertificate) return nullptr;
+    if (!context_ || peer.token || static_cast<size_t>(session_count) >= kMaxSessionsPerCertificate) return nullptr;
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 

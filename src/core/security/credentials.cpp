@@ -16,7 +16,7 @@ using TlsContextPointer = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 // Room for one certificate with the largest grant.
 constexpr size_t kMaxCertificateListBytes = kMaxGrantBytes + 1024;
 
-// Replaces OpenSSL's chain building with one signature check against the trust anchor, the only certificate in the
+// Replaces OpenSSL's chain building with a signature check against the trust anchor, the only certificate in the
 // store. No other certificate is ever consulted, so a holder of an issued certificate cannot act as an authority.
 int verify_peer_certificate(X509_STORE_CTX* verification, void* /*context*/) {
   X509_STORE* store = X509_STORE_CTX_get0_store(verification);
@@ -80,7 +80,7 @@ Result<Credentials> Credentials::load(const CredentialsPem& pem) {
   Result<Identity> identity = read_identity(certificate->get());
   if (!identity) return tl::unexpected(identity.error());
 
-  const bool is_signed = X509_verify(certificate->get(), X509_get0_pubkey(trust_anchor->get())) == 1;
+  const bool is_signed = verify_certificate(**certificate, **trust_anchor);
   TlsContextPointer tls_context = create_tls_context(**trust_anchor, **certificate, **key);
   ERR_clear_error();
   if (!is_signed) return make_error("certificate of \"{}\" was not issued by the trust anchor", identity->name);
@@ -98,6 +98,10 @@ SSL_CTX* Credentials::get_tls_context() const { return state_->tls_context.get()
 
 bool Credentials::verify_authority_signature(Bytes bytes, const Signature& signature) const {
   return verify_signature(*state_->authority_key, bytes, signature);
+}
+
+Signature Credentials::sign_bytes(Bytes bytes) const {
+  return create_signature(*SSL_CTX_get0_privatekey(get_tls_context()), bytes);
 }
 
 RevocationList& Credentials::get_revocations() const { return *state_->revocations; }

@@ -31,6 +31,8 @@ class Credentials {
   // It does not check validity periods: the caller compares Identity::expiry with its own time.
   SSL_CTX* get_tls_context() const;
   bool verify_authority_signature(Bytes bytes, const Signature& signature) const;
+  // With the holder's own key. `bytes` must start with a label, which separates them from what TLS signs.
+  Signature sign_bytes(Bytes bytes) const;
   // Empty after load. All copies share it, so what one endpoint learns applies to the others.
   RevocationList& get_revocations() const;
 

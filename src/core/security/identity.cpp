@@ -37,6 +37,14 @@ Result<> validate_feed_pattern(std::string_view pattern) {
                     quote_text(pattern), kMaxNameBytes);
 }
 
+Identity make_token_identity(const JoinTerms& terms) {
+  return {.name = terms.name,
+          .is_node = true,
+          .serial = terms.serial,
+          .expiry = terms.get_expiry(),
+          .issue_time = terms.get_issue_time()};
+}
+
 bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed) {
   if (!validate_name(feed)) return false;
   const std::string terminated_feed(feed);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,6 +41,25 @@ struct Grant {
 
 bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed);
 
+// What the authority has signed into a join token.
+struct JoinTerms {
+  std::string name;
+  std::string serial;
+  std::string region;
+  uint32_t max_edge_count = 0;  // At one time.
+  // Unix time. The expiry ends new enrollments only.
+  uint32_t issue_seconds = 0;
+  uint32_t expiry_seconds = 0;
+
+  WallTime get_issue_time() const { return WallTime{std::chrono::seconds(issue_seconds)}; }
+  WallTime get_expiry() const { return WallTime{std::chrono::seconds(expiry_seconds)}; }
+  bool operator==(const JoinTerms&) const = default;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(name, serial, region, max_edge_count, issue_seconds, expiry_seconds);
+  }
+};
+
 struct Identity {
   std::string name;
   bool is_node = false;  // A relay or archive, named as in network.toml. Otherwise a client, limited by `grant`.
@@ -48,6 +68,11 @@ struct Identity {
   WallTime expiry;
   // In whole seconds. A revocation by name covers the certificates issued until then. Zero up to release 0.2.0.
   WallTime issue_time;
+  // Set if a join token, and not the authority, has signed the certificate. Its holder is at most an edge.
+  std::optional<JoinTerms> token;
 };
+
+// What a revocation of the token itself applies to.
+Identity make_token_identity(const JoinTerms& terms);
 
 }  // namespace feedrelay

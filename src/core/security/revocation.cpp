@@ -1,5 +1,6 @@
 #include "core/security/revocation.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "core/wire/codec.h"
@@ -37,8 +38,19 @@ bool Revocation::supersedes(const Revocation& other) const {
 }
 
 std::vector<std::string> list_subjects(const Identity& identity) {
-  return {identity.serial, format_name_subject(identity.name, identity.is_node, true),
-          format_name_subject(identity.name, identity.is_node, false)};
+  // Both certificates of a joined edge are covered by the entries of its node and of its token.
+  const bool is_node = identity.is_node || identity.token;
+  std::vector<std::string> subjects{identity.serial, format_name_subject(identity.name, is_node, true),
+                                    format_name_subject(identity.name, is_node, false)};
+  if (identity.token)
+    subjects.insert(subjects.end(), {identity.token->serial, format_name_subject(identity.token->name, true, true)});
+  return subjects;
+}
+
+bool has_listed_serial(const std::vector<std::string>& serials, const Identity& identity) {
+  return std::ranges::any_of(serials, [&](const std::string& serial) {
+    return serial == identity.serial || (identity.token && serial == identity.token->serial);
+  });
 }
 
 uint64_t to_version(WallTime time) { return static_cast<uint64_t>(time.time_since_epoch() / 1ms); }

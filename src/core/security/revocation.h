@@ -46,6 +46,8 @@ struct Revocation {
 
 // The subjects of the entries that can apply to `identity`. The first is its serial.
 std::vector<std::string> list_subjects(const Identity& identity);
+// True if the unsigned revocations `serials` name the certificate or its join token.
+bool has_listed_serial(const std::vector<std::string>& serials, const Identity& identity);
 // In the unit of Revocation::version.
 uint64_t to_version(WallTime time);
 

@@ -177,6 +177,7 @@ inline constexpr uint8_t kFirstLinkMessageType = 0x01;       // core/wire/link_m
 inline constexpr uint8_t kFirstAdmissionMessageType = 0x20;  // control/admission/protocol/admission_messages.h
 inline constexpr uint8_t kFirstArchiveMessageType = 0x40;    // archive/
 inline constexpr uint8_t kFirstTelemetryMessageType = 0x60;
+inline constexpr uint8_t kFirstMembershipMessageType = 0xa0;  // control/membership/membership_messages.h
 
 template <class Message>
 Buffer encode_message(const Message& message) {

@@ -111,7 +111,8 @@ bool ConnectionTable::has_unsigned_revocation(const std::string& serial) const {
 }
 
 bool ConnectionTable::is_revoked(const Identity& peer) const {
-  return has_unsigned_revocation(peer.serial) || environment_.credentials.get_revocations().is_denied(peer);
+  return has_unsigned_revocation(peer.serial) || (peer.token && has_unsigned_revocation(peer.token->serial)) ||
+         environment_.credentials.get_revocations().is_denied(peer);
 }
 
 bool ConnectionTable::is_issuer_revoked(const Identity& issuer) const {

@@ -26,11 +26,11 @@ void visit_certificate_time(Visitor& visit, WallTime& time) {
 // Serializes an Identity. The structured bindings fail to compile once Identity or Grant has another field.
 template <class Visitor>
 void visit_identity(Visitor& visit, Identity& identity) {
-  auto& [name, is_node, grant, serial, expiry, issue_time] = identity;
+  auto& [name, is_node, grant, serial, expiry, issue_time, token] = identity;
   auto& [publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue, not_before,
          is_start_implicit] = grant;
   visit(name, is_node, serial, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue,
-        is_start_implicit);
+        is_start_implicit, token);
   visit_certificate_time(visit, expiry);
   visit_certificate_time(visit, not_before);
   visit_certificate_time(visit, issue_time);

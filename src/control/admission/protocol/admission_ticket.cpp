@@ -45,9 +45,8 @@ TicketAuthority::TicketAuthority(Credentials credentials) : credentials_(std::mo
 }
 
 Buffer TicketAuthority::issue_ticket(const TicketTerms& terms, WallTime admission_time) const {
-  EVP_PKEY* key = SSL_CTX_get0_privatekey(credentials_.get_tls_context());
   return encode_message(
-      Ticket{certificate_der_, create_signature(*key, encode_signed_bytes(terms, admission_time)), admission_time});
+      Ticket{certificate_der_, credentials_.sign_bytes(encode_signed_bytes(terms, admission_time)), admission_time});
 }
 
 std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const TicketTerms& terms,
@@ -57,6 +56,7 @@ std::optional<WallTime> TicketAuthority::verify_ticket(Bytes encoded, const Tick
   if (issuer == nullptr || is_revoked(*issuer, config)) return std::nullopt;
   const NodeConfig* node = config.find_node(issuer->identity.name);
   if (node != nullptr && (node->role != Role::kEdge || node->region != terms.region)) return std::nullopt;
+  if (issuer->identity.token && issuer->identity.token->region != terms.region) return std::nullopt;
 
   const Buffer bytes = encode_signed_bytes(terms, ticket->admission_time);
   const bool is_valid = verify_signature(*issuer->key, bytes, ticket->signature);
@@ -70,7 +70,7 @@ bool TicketAuthority::has_valid_issuer(Bytes encoded, const NetworkConfig& confi
 }
 
 bool TicketAuthority::is_revoked(const Issuer& issuer, const NetworkConfig& config) const {
-  return std::ranges::count(config.revoked_serials, issuer.identity.serial) > 0 ||
+  return has_listed_serial(config.revoked_serials, issuer.identity) ||
          credentials_.get_revocations().is_denied(issuer.identity);
 }
 
