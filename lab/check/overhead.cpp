@@ -87,6 +87,9 @@ Overhead compute_overhead(const Plan& plan, const PublicationRecord& record, Tra
       overhead.worst_window_time = kMeterInterval * begin;
     }
   }
+  constexpr size_t kSecondIntervals = 1s / kMeterInterval;
+  for (size_t begin = 0; begin + kSecondIntervals <= interval_count; begin += kSecondIntervals)
+    overhead.by_second.push_back(get_ratio(begin, kSecondIntervals));
   return overhead;
 }
 

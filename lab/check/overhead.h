@@ -14,6 +14,7 @@ struct Overhead {
   double total = 0;
   double worst_window = 0;  // Of 2 s.
   Duration worst_window_time{};
+  std::vector<double> by_second;
   uint64_t bulk_bytes = 0;
 };
 

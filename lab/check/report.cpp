@@ -176,6 +176,7 @@ Report make_report(const Plan& plan, const PublicationRecord& record, TrafficMet
   report["first_keyframe_ms"] = format_quantiles(totals.first_keyframe, false);
   report["backbone_overhead"] = overhead.total;
   report["backbone_overhead_2s"] = overhead.worst_window;
+  report["backbone_overhead_by_second"] = overhead.by_second;
   report["backbone_bulk_bytes"] = overhead.bulk_bytes;
   report["relay_amplification"] = ratios.relay_amplification.value_or(0);
   report["access_overhead"] = ratios.access_overhead;

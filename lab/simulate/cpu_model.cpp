@@ -10,12 +10,7 @@ constexpr Duration kMinWakeUpInterval = 4ms;
 // Other threads keep postponing a prediction, which would otherwise be checked at ever shorter intervals.
 constexpr Duration kPredictionMargin = 500us;
 
-size_t count_media(std::span<const Datagram> datagrams) {
-  return std::count_if(datagrams.begin(), datagrams.end(), [](const Datagram& datagram) {
-    return datagram.has_type(DatagramType::kMedia) || datagram.has_type(DatagramType::kMediaPart) ||
-           datagram.has_type(DatagramType::kMediaBundle);
-  });
-}
+size_t count_media(std::span<const Datagram> datagrams) { return std::ranges::count_if(datagrams, is_media); }
 
 Duration get_period_start(Duration time) { return time - (time % kThrottlePeriod + kThrottlePeriod) % kThrottlePeriod; }
 

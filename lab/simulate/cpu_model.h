@@ -35,6 +35,11 @@ inline constexpr std::array<const char*, kOperationCount> kOperationNames = {
 using OperationCounts = std::array<uint64_t, kOperationCount>;
 using OperationCosts = std::array<double, kOperationCount>;  // In nanoseconds, kernel time included.
 
+inline bool is_media(const Datagram& datagram) {
+  return datagram.has_type(DatagramType::kMedia) || datagram.has_type(DatagramType::kMediaPart) ||
+         datagram.has_type(DatagramType::kMediaBundle);
+}
+
 // `media_cost_factor` multiplies the costs per media datagram and per payload.
 OperationCosts get_relay_costs(Role role, double media_cost_factor);
 OperationCosts get_client_costs(double media_cost_factor);

@@ -57,6 +57,8 @@ void Socket::request_poll() {
 
 void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
   cpu_.charge_send(machine_.get_now(), datagrams);
+  if (machine_.host_.kind == Host::Kind::kNode)
+    machine_.traffic_.record_sent(machine_.get_now(), route.remote, datagrams);
   machine_.shard_.send_datagrams(*this, route, datagrams);
 }
 
@@ -84,6 +86,8 @@ void Socket::receive_batch(const SimulatedBatch& batch) {
   if (unpolled_datagram_count_ == 0) unpolled_since_ = machine_.get_now();
   unpolled_datagram_count_ += datagrams.size();
   cpu_.charge_receive(machine_.get_now(), datagrams);
+  if (machine_.host_.kind == Host::Kind::kNode)
+    machine_.traffic_.record_received(machine_.get_now(), batch.route.remote, datagrams);
   node_->receive(machine_.enter(), batch.route, datagrams);
 }
 

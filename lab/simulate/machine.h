@@ -10,6 +10,7 @@
 
 #include "lab/link/link_table.h"
 #include "lab/simulate/cpu_model.h"
+#include "lab/simulate/node_traffic.h"
 #include "lab/simulate/simulated_batch.h"
 #include "lab/simulate/virtual_time.h"
 #include "transport/connection/environment.h"
@@ -92,6 +93,8 @@ class Machine {
   void set_cpu(ProcessCpu& cpu) { cpu_ = &cpu; }
   // The datagrams that all its sockets have dropped.
   uint64_t count_socket_drops() const;
+  // Measured only for nodes.
+  const NodeTrafficMeter& get_traffic() const { return traffic_; }
   // From now on it has the IP addresses of `owner`, as the feeds of one site do. It must have no socket yet.
   void share_addresses(Machine& owner) { address_owner_ = &owner; }
   SocketAddress get_address(size_t path_index, uint16_t port) const;
@@ -126,6 +129,7 @@ class Machine {
   std::string name_;
   ClockError clock_;
   ProcessCpu* cpu_ = nullptr;
+  NodeTrafficMeter traffic_;
   Duration wall_step_{};
   bool is_paused_ = false;
   Machine* address_owner_ = this;

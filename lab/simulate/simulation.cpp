@@ -55,6 +55,29 @@ HostUsage sum_host_usage(World& world) {
   return usage;
 }
 
+// By role: the largest value of any node.
+Report format_node_traffic(const World& world) {
+  std::map<Role, std::pair<NodeTraffic, uint64_t>> maxima;
+  for (size_t index = 0; index < world.plan.nodes.size(); ++index) {
+    const NodeTrafficMeter& meter = world.node_machines[index]->get_traffic();
+    auto& [peak, datagram_count] = maxima[world.plan.nodes[index].role];
+    peak.merge_maxima(meter.get_peak());
+    datagram_count = std::max(datagram_count, meter.get_control_datagram_count());
+  }
+  Report report;
+  for (const auto& [role, values] : maxima) {
+    const auto& [peak, datagram_count] = values;
+    report[std::string(get_role_name(role))] = {
+        {"mean_control_datagrams_per_s", static_cast<double>(datagram_count) / to_seconds(world.plan.get_end_time())},
+        {"control_datagrams_per_s", peak.control_datagrams},
+        {"control_mbps", static_cast<double>(peak.control_bytes) * 8e-6},
+        {"control_peers", peak.control_peers},
+        {"media_mbps", static_cast<double>(peak.media_bytes) * 8e-6},
+        {"media_peers", peak.media_peers}};
+  }
+  return report;
+}
+
 }  // namespace
 
 Simulation::Simulation(const Plan& plan, const SimulationOptions& options)
@@ -109,6 +132,7 @@ Report Simulation::finish() {
   run_until(plan_.get_end_time());
   const Report relay_counters = sum_relay_counters();
   const HostUsage usage = sum_host_usage(*world_);
+  const Report node_traffic = format_node_traffic(*world_);
   for (const auto& subscriber : subscribers_) subscriber->leave();
   if (plan_.scenario.topology.archives > 0) verify_archives();
 
@@ -126,6 +150,7 @@ Report Simulation::finish() {
                           {"heap_mb", heap_samples_mb_},
                           {"relay_counters", relay_counters},
                           {"cpu_operations", usage.operation_counts},
+                          {"node_traffic", node_traffic},
                           {"socket_drops", usage.socket_drops}};
   return report;
 }
