@@ -230,5 +230,9 @@ void Relay::start_draining(Instant now) { state_->start_draining(now); }
 bool Relay::is_drained() const { return state_->is_drained(); }
 void Relay::set_telemetry_handler(TelemetryHandler handler) { state_->core->set_telemetry_handler(std::move(handler)); }
 void Relay::send_telemetry(const std::string& peer, Bytes message) { state_->core->send_telemetry(peer, message); }
+void Relay::set_enrollment_handler(EnrollmentHandler handler) {
+  state_->core->set_enrollment_handler(std::move(handler));
+}
+void Relay::send_to_client(PeerId peer, Bytes message) { state_->core->send_to_client(peer, message); }
 
 }  // namespace feedrelay

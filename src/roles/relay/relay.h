@@ -8,6 +8,7 @@
 
 #include "core/base/epoch_cut.h"
 #include "core/base/executor.h"
+#include "core/base/ids.h"
 #include "core/config/network_config.h"
 #include "roles/protocol/status.h"
 #include "transport/connection/environment.h"
@@ -60,6 +61,11 @@ class Relay {
   using TelemetryHandler = std::function<void(Instant now, const std::string& peer, Bytes message)>;
   void set_telemetry_handler(TelemetryHandler handler);
   void send_telemetry(const std::string& peer, Bytes message);
+  // A gateway passes on the messages of the membership range from the clients with which edges enroll. Those between
+  // gateways travel as telemetry.
+  using EnrollmentHandler = std::function<void(PeerId peer, const Identity& identity, Bytes message)>;
+  void set_enrollment_handler(EnrollmentHandler handler);
+  void send_to_client(PeerId peer, Bytes message);
 
  private:
   class State;

@@ -84,6 +84,9 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
   if (identity.is_node) {
     node_names_[peer] = identity.name;
     node_peers_[identity.name] = peer;
+  } else if (identity.token) {
+    enrollment_clients_[peer] = identity;
+    return;
   } else if (role_ == Role::kEdge) {
     report_forwarder_.add_client(
         peer, identity, [this, identity](Instant time) { return endpoint_.is_revoked_or_expired(time, identity); });
@@ -92,12 +95,17 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
 }
 
 void RelayCore::remove_peer(Instant now, PeerId peer, CloseReason reason) {
+  if (enrollment_clients_.erase(peer) > 0) return;
   if (const auto name = node_names_.extract(peer)) node_peers_.erase(name.mapped());
   report_forwarder_.remove_client(now, peer, reason);
   if (admission_) admission_->remove_peer(now, peer, reason);
 }
 
 void RelayCore::receive_message(Instant now, PeerId peer, Bytes message) {
+  if (const auto client = enrollment_clients_.find(peer); client != enrollment_clients_.end()) {
+    if (enrollment_handler_) enrollment_handler_(peer, client->second, message);
+    return;
+  }
   const auto name = node_names_.find(peer);
   dispatch_message(now, peer, name != node_names_.end() ? &name->second : nullptr, message);
 }

@@ -51,6 +51,8 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
 
   void set_telemetry_handler(Relay::TelemetryHandler handler) { telemetry_handler_ = std::move(handler); }
   void send_telemetry(const std::string& peer, Bytes message);
+  void set_enrollment_handler(Relay::EnrollmentHandler handler) { enrollment_handler_ = std::move(handler); }
+  void send_to_client(PeerId peer, Bytes message) { peers_.send_on_all_paths(peer, message); }
 
  private:
   void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
@@ -86,6 +88,8 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   IngestViewCache ingest_views_;
   std::unique_ptr<RelayAdmissionService> admission_;
   Relay::TelemetryHandler telemetry_handler_;
+  Relay::EnrollmentHandler enrollment_handler_;
+  absl::flat_hash_map<PeerId, Identity> enrollment_clients_;
   std::vector<std::string> gateway_names_;  // Of the region.
   ReportForwarder report_forwarder_{[this](Bytes message) {
     for (const std::string& name : gateway_names_) send_telemetry(name, message);

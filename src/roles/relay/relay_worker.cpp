@@ -110,6 +110,10 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
     return nullptr;
   }
   if (self_->role == Role::kArchive) return nullptr;
+  // Whatever the configuration says of its name, a certificate from a join token is an edge's.
+  if (identity.token &&
+      (self_->role != Role::kGateway || (identity.is_node && config_->find_node(identity.name)->role != Role::kEdge)))
+    return nullptr;
   if (self_->role == Role::kIngest && !identity.is_node)
     return index_ == 0 ? owner_.accept_publisher(connection) : nullptr;
 
