@@ -3,7 +3,7 @@ foreach(directory
     core/base core/wire core/security core/config core/feed
     transport/connection transport/link transport/bulk transport/srt
     platform
-    control/routing control/admission
+    control/routing control/admission control/membership
     roles archive media
     operations/admin operations/records operations/monitoring
     app/daemon app/cli)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "app/cli/command.h"
+#include "app/cli/option_checks.h"
 #include "app/cli/selection_options.h"
 #include "app/cli/srt_grant_issuer.h"
 #include "operations/admin/certificate_states.h"
@@ -135,19 +136,9 @@ Result<Profile> issue_profile(const GrantOptions& options) {
       });
 }
 
-// Checked before the grant is recorded, so that a mistyped path leaves no record without a profile.
-Result<> check_profile_path(const std::filesystem::path& path) {
-  if (path.empty() || path == "-") return make_error("--output \"{}\" is invalid; expected a file name", path.string());
-  if (exists(symlink_status(path))) return make_error("--output {} already exists", path.string());
-  if (!is_directory(absolute(path).parent_path())) {
-    return make_error("--output {}: there is no directory {}", path.string(), path.parent_path().string());
-  }
-  return {};
-}
-
 ExitStatus run_grant(const GrantOptions& options) {
   const Result<Profile> profile =
-      check_profile_path(options.output_path).and_then([&] { return issue_profile(options); });
+      check_new_key_path(options.output_path).and_then([&] { return issue_profile(options); });
   if (!profile) return report_failure(ExitStatus::kBadUsage, profile.error());
   const Credentials credentials = Credentials::load(profile->credentials).value();
   if (options.is_for_srt) return issue_srt_grant(options.config_path, credentials, options.output_path);

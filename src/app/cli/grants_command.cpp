@@ -26,7 +26,8 @@ std::string_view describe_state(const CertificateStates& states, const GrantReco
 void select_expiring_grants(const CertificateStates& states, std::vector<GrantRecord>& records, const std::string& now,
                             const std::string& deadline) {
   std::erase_if(records, [&](const GrantRecord& record) {
-    return record.expiry <= now || states.find_state(record.to_identity()) == CertificateState::kRevoked;
+    return record.is_token || record.expiry <= now ||
+           states.find_state(record.to_identity()) == CertificateState::kRevoked;
   });
   const auto is_suspended = [&](const GrantRecord& record) {
     return states.find_state(record.to_identity()) == CertificateState::kSuspended;
@@ -70,8 +71,8 @@ ExitStatus run_grants(const std::string& config_path, std::optional<double> expi
   for (const GrantRecord& record : *records) {
     const std::string_view state = describe_state(states, record, now);
     const bool is_unrestricted = !record.is_node && !record.has_location;
-    print_row(record.name, record.serial, state, record.expiry,
-              record.is_node ? "node" : (is_unrestricted ? "region=* venue=* " : "") + record.rights);
+    const std::string rights = record.is_node ? "node" : (is_unrestricted ? "region=* venue=* " : "") + record.rights;
+    print_row(record.name, record.serial, state, record.expiry, record.is_token ? "token " + record.rights : rights);
     if (is_unrestricted && state != "revoked" && state != "expired") {
       spdlog::warn("grant {} of {} is valid in every region and venue; to restrict it, revoke it and issue another",
                    record.serial, record.name);

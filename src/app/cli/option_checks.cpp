@@ -50,6 +50,15 @@ CLI::Validator make_range_check(double minimum, double maximum) {
   return {check, fmt::format("[{} - {}]", minimum, maximum)};
 }
 
+Result<> check_new_key_path(const std::filesystem::path& path) {
+  if (path.empty() || path == "-") return make_error("--output \"{}\" is invalid; expected a file name", path.string());
+  if (exists(symlink_status(path))) return make_error("--output {} already exists", path.string());
+  if (!is_directory(absolute(path).parent_path())) {
+    return make_error("--output {}: there is no directory {}", path.string(), path.parent_path().string());
+  }
+  return {};
+}
+
 Result<> check_feed_option(const std::string& feed) {
   return validate_name(feed).map_error([](const Error& error) { return Error{"--feed: " + error.message}; });
 }

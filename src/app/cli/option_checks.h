@@ -1,6 +1,7 @@
 // Checks of command-line values that several subcommands share.
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "core/base/error.h"
@@ -14,6 +15,9 @@ namespace feedrelay {
 
 // Unlike CLI::Range, it rejects NaN.
 CLI::Validator make_range_check(double minimum, double maximum);
+
+// For the --output of a new key. Call it before the key is recorded, so that a mistyped path leaves no record.
+Result<> check_new_key_path(const std::filesystem::path& path);
 
 // Fails if `feed`, the value of --feed, is not a valid name.
 Result<> check_feed_option(const std::string& feed);

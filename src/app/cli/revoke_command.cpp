@@ -36,6 +36,7 @@ struct Revision {
   StateTarget target;
   std::vector<std::string> subjects;  // Of the target, and of the unsigned entries that have been signed.
   Credentials credentials;            // Holds all signed entries of `config`.
+  bool has_tokens = false;
 };
 
 Result<StateTarget> resolve_target(const RevokeOptions& options, const NetworkConfig& config,
@@ -53,6 +54,14 @@ Result<StateTarget> resolve_target(const RevokeOptions& options, const NetworkCo
   if (target.is_node && options.state != CertificateState::kRevoked)
     return make_error("\"{}\" is a node, which can only be revoked or drained", options.target);
   if (!target.certificates.empty()) return target;
+  // A joined edge has no record. Its name is its token's, a hyphen and its serial.
+  for (const GrantRecord& record : records) {
+    if (!record.is_token || options.state != CertificateState::kRevoked ||
+        !options.target.starts_with(record.name + "-"))
+      continue;
+    if (const Result<std::string> edge_serial = parse_serial(options.target.substr(record.name.size() + 1)))
+      return StateTarget{.certificates = {{.serial = *edge_serial}}};
+  }
   // A mistyped target would otherwise leave the intended grant in force without notice.
   if (!options.allows_unrecorded) {
     return make_error("`feedrelay grants` lists no name or serial {}{}{}", quote_text(options.target),
@@ -98,7 +107,8 @@ Result<Revision> prepare_revision(const RevokeOptions& options) {
   if (!config) return tl::unexpected(config.error());
   const Credentials credentials = issue_operator_credentials(*authority, now);
   return add_configured_revocations(credentials, *config, options.config_path).map([&] {
-    return Revision{std::move(*text), std::move(*config), std::move(*target), std::move(subjects), credentials};
+    return Revision{std::move(*text),    std::move(*config), std::move(*target),
+                    std::move(subjects), credentials,        std::ranges::any_of(*records, &GrantRecord::is_token)};
   });
 }
 
@@ -142,7 +152,8 @@ ExitStatus report_outcomes(const Revision& revision, CertificateState state, con
   if (!silent_names.empty()) {
     spdlog::warn("not confirmed by {}; each is told when it reaches another node", fmt::join(silent_names, ", "));
   } else if (unstored_names.empty()) {
-    fmt::print("every node has confirmed\n");
+    fmt::print("{}\n", revision.has_tokens ? "every listed node has confirmed; gateways tell the joined edges"
+                                           : "every node has confirmed");
   }
   return ExitStatus::kSuccess;
 }

@@ -1,1 +1,1 @@
-add_module(daemon feedrelay_archive_server feedrelay_monitoring feedrelay_roles_srt_server)
+add_module(daemon feedrelay_archive_server feedrelay_membership feedrelay_monitoring feedrelay_roles_srt_server)

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <set>
 
 #include "core/wire/packet_memory.h"
 #include "operations/admin/config_file.h"
@@ -113,7 +114,11 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
         spdlog::warn("peers still pull from this node after {} s of draining", to_seconds(kDrainTimeout));
         stop();
         return kNever;
-      }) {}
+      }) {
+  if (setup_.node.role != Role::kGateway) return;
+  membership_.emplace(setup_.credentials, setup_.config, relay_, *workers_, telemetry_, control_loop_,
+                      std::bind_front(&RelayHost::set_joined_edges, this));
+}
 
 Result<> RelayHost::run(RelayHooks hooks) {
   hooks_ = std::move(hooks);
@@ -196,27 +201,71 @@ NodeSummary RelayHost::create_summary() {
 }
 
 void RelayHost::reload_config() {
-  Result<NetworkConfig> loaded = load_network_config(setup_.config_path);
-  const Result<> validity =
-      loaded
-          .and_then(
-              [&](const NetworkConfig& config) { return validate_reload(*setup_.config, config, setup_.node.name); })
-          .and_then([&] { return add_configured_revocations(setup_.credentials, *loaded, setup_.config_path); });
-  is_config_current_ = validity.has_value();
-  if (!validity) {
-    spdlog::error("the new configuration is rejected and the old one stays: {}", validity.error().message);
+  if (setup_.config_path.empty()) return spdlog::info("a joined edge has no file to reload; it follows its gateways");
+  apply_config(load_network_config(setup_.config_path).and_then([this](NetworkConfig config) {
+    return validate_reload(*setup_.config, config, setup_.node.name)
+        .and_then([&] { return add_configured_revocations(setup_.credentials, config, setup_.config_path); })
+        .map([&] { return std::make_shared<const NetworkConfig>(std::move(config)); });
+  }));
+}
+
+void RelayHost::apply_config(const Result<std::shared_ptr<const NetworkConfig>>& config) {
+  is_config_current_ = config.has_value();
+  if (!config) {
+    spdlog::error("the new configuration is rejected and the old one stays: {}", config.error().message);
     return;
   }
-  setup_.config = std::make_shared<const NetworkConfig>(std::move(*loaded));
+  setup_.config = *config;
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
-  telemetry_.set_config(setup_.config);
+  if (membership_) membership_->set_config(setup_.config);
+  telemetry_.set_config(add_joined_edges(true));
   if (srt_) srt_->set_config(setup_.config);
   post_delay();
-  workers_->post(0, [this, config = setup_.config](Instant now) {
-    relay_.set_config(now, config);
-    if (hooks_.on_reload) hooks_.on_reload(now, config);
-    spdlog::info("reloaded {}", setup_.config_path.string());
+  workers_->post(0, [this, relay_config = add_joined_edges(false)](Instant now) {
+    relay_.set_config(now, relay_config);
+    if (hooks_.on_reload) hooks_.on_reload(now, relay_config);
+    spdlog::info("reloaded {}",
+                 setup_.config_path.empty() ? "the gateways' configuration" : setup_.config_path.string());
   });
+}
+
+void RelayHost::set_joined_edges(const std::vector<NodeConfig>& edges) {
+  const auto list_local_edges = [this] {
+    std::set<std::tuple<std::string, std::vector<SocketAddress>, DataRate>> local_edges;
+    for (const NodeConfig& edge : joined_edges_) {
+      if (edge.region == setup_.node.region) local_edges.emplace(edge.name, edge.addresses, edge.uplink_rate);
+    }
+    return local_edges;
+  };
+  const auto previous = list_local_edges();
+  joined_edges_ = edges;
+  telemetry_.set_config(add_joined_edges(true));
+  const auto current = list_local_edges();
+  if (current == previous) return;
+  for (const auto& edge : previous) {
+    if (!current.contains(edge)) spdlog::info("edge {} has left", std::get<0>(edge));
+  }
+  for (const auto& edge : current) {
+    if (!previous.contains(edge))
+      spdlog::info("edge {} has joined at {}", std::get<0>(edge), std::get<1>(edge).front().to_string());
+  }
+  workers_->post(0, [this, config = add_joined_edges(false)](Instant now) { relay_.set_config(now, config); });
+}
+
+std::shared_ptr<const NetworkConfig> RelayHost::add_joined_edges(bool includes_other_regions) const {
+  if (joined_edges_.empty()) return setup_.config;
+  NetworkConfig config = *setup_.config;
+  std::set<std::string_view> names;
+  std::set<std::string_view> regions{setup_.node.region};
+  // A reload may have listed an edge's name or removed its region since the registry's last review.
+  for (const NodeConfig& node : setup_.config->nodes) {
+    names.insert(node.name);
+    if (includes_other_regions) regions.insert(node.region);
+  }
+  std::ranges::copy_if(joined_edges_, std::back_inserter(config.nodes), [&](const NodeConfig& edge) {
+    return regions.contains(edge.region) && !names.contains(edge.name);
+  });
+  return std::make_shared<const NetworkConfig>(std::move(config));
 }
 
 void RelayHost::post_delay() {

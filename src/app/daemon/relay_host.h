@@ -9,6 +9,7 @@
 #include <string>
 #include <thread>
 
+#include "app/daemon/membership_service.h"
 #include "app/daemon/srt_service.h"
 #include "app/daemon/telemetry_service.h"
 #include "app/daemon/worker_tuner.h"
@@ -20,7 +21,7 @@
 namespace feedrelay {
 
 struct NodeSetup {
-  std::filesystem::path config_path;
+  std::filesystem::path config_path;  // Empty for a joined edge.
   std::shared_ptr<const NetworkConfig> config;
   NodeConfig node;
   Credentials credentials;
@@ -59,6 +60,14 @@ class RelayHost {
   // Makes run return without draining. Callable from any thread.
   void stop() { control_loop_.stop(); }
 
+  // The rest are for the thread of run.
+  EventLoop& get_control_loop() { return control_loop_; }
+  // As a reload does. If `config` is an error, the old one stays.
+  void apply_config(const Result<std::shared_ptr<const NetworkConfig>>& config);
+  // As SIGTERM does.
+  void start_draining(Instant now);
+  bool is_stopping() const { return is_stopping_; }
+
  private:
   RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::unique_ptr<SrtService> srt);
 
@@ -66,10 +75,13 @@ class RelayHost {
   void write_status(StatusReport& report);
   NodeSummary create_summary();
   void reload_config();
+  void set_joined_edges(const std::vector<NodeConfig>& edges);
+  // The relay is given those of its region only, so it accepts no other.
+  std::shared_ptr<const NetworkConfig> add_joined_edges(bool includes_other_regions) const;
   void post_delay();
-  void start_draining(Instant now);
 
-  NodeSetup setup_;  // Only `config` changes, on the thread of run.
+  NodeSetup setup_;                       // Only `config` changes, on the thread of run.
+  std::vector<NodeConfig> joined_edges_;  // At a gateway. setup_.config does not list them.
   RelayHooks hooks_;
   std::atomic<bool> is_draining_by_config_;
   std::atomic<bool> is_stopping_ = false;
@@ -84,8 +96,9 @@ class RelayHost {
   std::deque<WorkerTuner> tuners_;
   NodeMonitor monitor_;
   TelemetryService telemetry_;
-  Timer drain_check_;    // On worker 0.
-  Timer drain_timeout_;  // On the control loop.
+  std::optional<MembershipService> membership_;  // At a gateway.
+  Timer drain_check_;                            // On worker 0.
+  Timer drain_timeout_;                          // On the control loop.
   Timer srt_drain_timeout_{control_loop_, [this](Instant) {
                              srt_->close_sessions();
                              return kNever;

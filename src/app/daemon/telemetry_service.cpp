@@ -13,27 +13,29 @@ namespace {
 // Each edge of a region sends its gateways several batches of delivery reports a second, and none is urgent.
 constexpr Duration kControlBatchingInterval = 20ms;
 
-SendToNode make_sender(Relay& relay, Executor& workers) {
+}  // namespace
+
+SendToNode make_node_sender(Relay& relay, Executor& workers) {
   return [&relay, &workers](const std::string& peer, Buffer message) {
     workers.post(0, [&relay, peer, message = std::move(message)](Instant) { relay.send_telemetry(peer, message); });
   };
 }
 
-}  // namespace
-
 TelemetryService::TelemetryService(std::string node_name, std::shared_ptr<const NetworkConfig> config, Relay& relay,
                                    Executor& workers, EventLoop& control_loop, std::function<NodeSummary()> summarize)
     : node_name_(std::move(node_name)),
       config_(std::move(config)),
-      telemetry_(node_name_, config_, std::move(summarize), make_sender(relay, workers)),
-      records_(node_name_, config_, make_sender(relay, workers)),
+      telemetry_(node_name_, config_, std::move(summarize), make_node_sender(relay, workers)),
+      records_(node_name_, config_, make_node_sender(relay, workers)),
       poller_(control_loop, [this](Instant now) {
         const std::lock_guard lock(mutex_);
         return telemetry_.poll(now);
       }) {
   control_loop.set_batching_interval(kControlBatchingInterval);
   relay.set_telemetry_handler([this, &control_loop](Instant, const std::string& peer, Bytes message) {
-    control_loop.post([this, peer, copy = Buffer(message.begin(), message.end())](Instant) {
+    control_loop.post([this, peer, copy = Buffer(message.begin(), message.end())](Instant now) {
+      if (copy.front() >= kFirstMembershipMessageType && membership_handler_)
+        return membership_handler_(now, peer, copy);
       if (copy.front() >= kFirstDeliveryMessageType) return records_.receive_message(peer, copy);
       const std::lock_guard lock(mutex_);
       telemetry_.receive_message(read_monotonic_clock(), peer, copy);

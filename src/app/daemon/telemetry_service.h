@@ -12,6 +12,9 @@
 
 namespace feedrelay {
 
+// The result may be called on any thread.
+SendToNode make_node_sender(Relay& relay, Executor& workers);
+
 // Worker 0 only passes messages on; everything else runs on `control_loop` or on the caller of format_network_view.
 // Create it before the workers start, and destroy it after they have stopped.
 class TelemetryService {
@@ -25,6 +28,8 @@ class TelemetryService {
   // Returns the latest view as JSON, and requests the next. Callable from any thread.
   std::string format_network_view();
   std::string format_version_view();
+  // It is called on the control loop, with the messages of the membership range.
+  void set_membership_handler(Relay::TelemetryHandler handler) { membership_handler_ = std::move(handler); }
   RecordService& get_records() { return records_; }
 
  private:
@@ -33,6 +38,7 @@ class TelemetryService {
   std::shared_ptr<const NetworkConfig> config_;
   Telemetry telemetry_;
   RecordService records_;
+  Relay::TelemetryHandler membership_handler_;
   Poller poller_;
 };
 

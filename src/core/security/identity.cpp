@@ -42,7 +42,8 @@ Identity make_token_identity(const JoinTerms& terms) {
           .is_node = true,
           .serial = terms.serial,
           .expiry = terms.get_expiry(),
-          .issue_time = terms.get_issue_time()};
+          .issue_time = terms.get_issue_time(),
+          .token = terms};
 }
 
 bool matches_feed(const std::vector<std::string>& patterns, std::string_view feed) {

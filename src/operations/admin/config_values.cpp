@@ -39,7 +39,25 @@ Result<SocketAddress> resolve_address(const std::string& text, const HostResolve
   return SocketAddress{addresses->front().ip, port->port};
 }
 
+Result<> check_dial_address(const SocketAddress& address) {
+  if (!is_wildcard(address)) return {};
+  return make_error("{} is a wildcard, which peers cannot dial; only listen addresses may be wildcards",
+                    address.to_string());
+}
+
 }  // namespace
+
+Result<SocketAddress> parse_listen_address(const std::string& text, const HostResolver& resolver) {
+  Result<SocketAddress> address = resolve_address(text, resolver);
+  if (address && address->port == 0) return make_error("port 0 is invalid; expected 1 to 65535");
+  return address;
+}
+
+Result<SocketAddress> parse_dial_address(const std::string& text, const HostResolver& resolver) {
+  return parse_listen_address(text, resolver).and_then([](const SocketAddress& address) {
+    return check_dial_address(address).map([&] { return address; });
+  });
+}
 
 std::string read_name(const TomlValue& value) {
   std::string name = value.get_string();
@@ -48,9 +66,7 @@ std::string read_name(const TomlValue& value) {
 }
 
 SocketAddress read_listen_address(const TomlValue& value, const HostResolver& resolver) {
-  const SocketAddress address = value.check(resolve_address(value.get_string(), resolver));
-  if (address.port == 0) value.reject("port 0 is invalid; expected 1 to 65535");
-  return address;
+  return value.check(parse_listen_address(value.get_string(), resolver));
 }
 
 std::vector<SocketAddress> read_listen_addresses(const TomlValue& value, const HostResolver& resolver) {
@@ -65,12 +81,7 @@ std::vector<SocketAddress> read_listen_addresses(const TomlValue& value, const H
 
 std::vector<SocketAddress> read_dial_addresses(const TomlValue& value, const HostResolver& resolver) {
   std::vector<SocketAddress> addresses = read_listen_addresses(value, resolver);
-  for (const SocketAddress& address : addresses) {
-    if (address.ip == SocketAddress{}.ip || address.ip == SocketAddress::from_ipv4(0, 0).ip) {
-      value.reject(fmt::format("{} is a wildcard, which peers cannot dial; only listen addresses may be wildcards",
-                               address.to_string()));
-    }
-  }
+  for (const SocketAddress& address : addresses) value.check(check_dial_address(address));
   return addresses;
 }
 

@@ -13,6 +13,11 @@ namespace feedrelay {
 // As resolve_host. Where it is empty, an address needs an IP address.
 using HostResolver = std::function<Result<std::vector<SocketAddress>>(const std::string& host)>;
 
+// Accepts HOST:PORT if there is a resolver, and a wildcard.
+Result<SocketAddress> parse_listen_address(const std::string& text, const HostResolver& resolver);
+// The same without wildcards.
+Result<SocketAddress> parse_dial_address(const std::string& text, const HostResolver& resolver);
+
 std::string read_name(const TomlValue& value);
 // An address to bind: its IP address may be a wildcard.
 SocketAddress read_listen_address(const TomlValue& value, const HostResolver& resolver = {});

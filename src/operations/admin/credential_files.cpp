@@ -10,11 +10,6 @@
 namespace feedrelay {
 namespace {
 
-// PEM has no quotation marks, so a literal string holds it unchanged.
-std::string format_pem(std::string_view key, std::string_view pem) {
-  return fmt::format("{} = '''\n{}'''\n", key, pem);
-}
-
 std::string format_credentials(const CredentialsPem& pem) {
   return "\n[credentials]\n" + format_pem("trust_anchor", pem.trust_anchor) +
          format_pem("certificate", pem.certificate) + format_pem("private_key", pem.private_key);
@@ -24,6 +19,13 @@ CredentialsPem read_credentials(const TomlValue& table) {
   return {.trust_anchor = table["trust_anchor"].get_string(),
           .certificate = table["certificate"].get_string(),
           .private_key = table["private_key"].get_string()};
+}
+
+}  // namespace
+
+// PEM has no quotation marks, so a literal string holds it unchanged.
+std::string format_pem(std::string_view key, std::string_view pem) {
+  return fmt::format("{} = '''\n{}'''\n", key, pem);
 }
 
 std::string format_contacts(std::string_view key, const std::vector<NodeContact>& contacts) {
@@ -42,8 +44,6 @@ std::vector<NodeContact> read_contacts(const TomlValue& array) {
   }
   return contacts;
 }
-
-}  // namespace
 
 Result<Profile> parse_profile(std::string_view text, std::string file_name) {
   return TomlDocument::parse(text, std::move(file_name)).and_then([](const TomlDocument& document) {

@@ -8,8 +8,14 @@
 #include "core/base/error.h"
 #include "core/config/network_config.h"
 #include "core/security/authority.h"
+#include "operations/admin/toml_reader.h"
 
 namespace feedrelay {
+
+// The parts that these files have in common.
+std::string format_pem(std::string_view key, std::string_view pem);
+std::string format_contacts(std::string_view key, const std::vector<NodeContact>& contacts);
+std::vector<NodeContact> read_contacts(const TomlValue& array);
 
 // Also checks the credentials and the revocations, so that Credentials::load(profile.credentials) succeeds.
 Result<Profile> parse_profile(std::string_view text, std::string file_name);

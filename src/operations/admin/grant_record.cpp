@@ -29,9 +29,10 @@ GrantRecord parse_record(const std::string& text) {
     const std::pair<std::string, std::string> property =
         absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits(": ", 1));
     const auto& [key, value] = property;
-    if (key == "node" || key == "client") {
+    if (key == "node" || key == "client" || key == "token") {
       record.name = value;
-      record.is_node = key == "node";
+      record.is_node = key != "client";
+      record.is_token = key == "token";
     } else if (key == "serial") {
       record.serial = value;
     } else if (key == "expires") {
@@ -55,8 +56,11 @@ std::string format_record_time(WallTime time) {
 
 std::string describe_identity(const Identity& identity) {
   const Grant& grant = identity.grant;
-  std::string text = fmt::format("{}: {}\nserial: {}\nexpires: {}\n", identity.is_node ? "node" : "client",
-                                 identity.name, identity.serial, format_record_time(identity.expiry));
+  const std::string_view kind = identity.is_node ? "node" : "client";
+  std::string text = fmt::format("{}: {}\nserial: {}\nexpires: {}\n", identity.token ? "token" : kind, identity.name,
+                                 identity.serial, format_record_time(identity.expiry));
+  if (identity.token)
+    text += fmt::format("region: {}\ncount: {}\n", identity.token->region, identity.token->max_edge_count);
   if (grant.not_before != WallTime{}) {
     text += fmt::format("{}: {}\n", grant.is_start_implicit ? "replay_from" : "not_before",
                         format_record_time(grant.not_before));

@@ -20,6 +20,7 @@ struct GrantRecord {
   std::string rights;  // The other properties, on one line.
   WallTime issue_time;
   bool has_location = false;  // A region or a venue. A grant of release 0.1.0 has none, and is valid in all.
+  bool is_token = false;      // A join token. It is revoked like a node.
 
   // Has only the fields that decide which revocations apply.
   Identity to_identity() const {

@@ -1,0 +1,1 @@
+add_module(membership feedrelay_connection)
