@@ -11,8 +11,8 @@ Afterwards a region that had run alone looked like one that had been down.
 |---|---|
 | Fail every period in which a region's activity is interrupted | Right, and useless: each planned stop would fail its month for good |
 | Acknowledge only what an archive has | A subscriber that exits meanwhile has the only copy, and may never run again |
-| Spool on every gateway at all times | Closes the first 5 s too, at four syncs a second, and makes a writable directory a condition of health |
-| Spool while no archive is in contact (chosen) | No cost in normal operation, and nothing is lost |
+| Spool on every gateway at all times | Closes the first 5 s too, at up to four syncs a second. Rejected at first, and chosen in the next section |
+| Spool while no archive is in contact (chosen at first) | No cost in normal operation. Loses the 5 s until the timeout |
 | Witnesses (chosen as well) | Edges and ingests remember when the leader recorded without an archive. That covers a replaced or read-only disk |
 | Holes in a subscription's indexes (chosen as well) | Cover the first 5 s. Only at an interruption of the activity, or one modified client could fail every report |
 
@@ -23,11 +23,38 @@ An empty record of the present now precedes them, because ledgers expire in the 
 
 **Tests.** `RecordCompletenessTest`, `test_gateways_that_restart_while_no_archive_runs_lose_no_record_silently`.
 
+## The first seconds, and lost spools
+
+**Problem.** If a whole region crashed within 5 s of losing the archives, or lost its spools, `report` exited with 0 without a subscription of that time. Both
+were reproduced on real processes. The broken invariant: an absence of records counted as proof that nothing had happened.
+
+**Design.** The burden of proof is reversed. An archive records each interruption of a region's activity (event 21), and it is incomplete until the region's
+leader records that its gateways have retained that time (event 22). Gateways therefore spool at all times. An unwritable spool is a problem of health only while no archive is in contact.
+
+| Rule for event 22 | Result |
+|---|---|
+| Each gateway of today's configuration has its spool | A gateway that is added while the network is stopped fails that time for good. The activity now has the number of gateways |
+| Any spool, and one witness that has run throughout | Wrong: the spool may be of a gateway that was down already, and a witness hears nothing for 7 s |
+| The last leader's spool, and all edges, for four minutes (chosen) | A gateway can restart while its peer is out of service. The edges' repeated final reports cover a successor's first seconds |
+| A gateway that has run throughout | Wrong if it was isolated, so heartbeats carry the age of its contact (chosen with that) |
+
+**Wrong guesses.** A false `records_lost` began at midnight, which suggested the division of events by day. The cause was that event 21 had the interrupted
+region as its own, and gateways do not copy their own region's records from others. Spooling all events was wrong too: a restored `on_air` outlives its expired successor.
+
+**Left.** A gateway that is cut off from its peers and the archives, for less than the timeouts, and then loses its disk, looks like any crash. Failing the report
+then would fail it for each crash of one host.
+
+**Tests.** `RecordCompletenessTest`, `RecordSpoolTest`, and the cases with one packet of the test above.
+
 ## Damage exactly where the other archive was down
 
 Nothing readable showed that the damaged bytes had held records which the other copy lacks. Each file's activity records are now repeated in a second file. A copy
 is intact only if it covers them, and an archive that copies a damaged file fetches them too. A count of records was rejected: two archives' counts differ by their
-versions, and say nothing of a union. **Test:** `DamagedTailTest`.
+versions, and say nothing of a union.
+
+A file of an earlier release can be damaged before it has an activity file. A loss marker for each such file would have ended repairs that worked before. The
+frames on both sides of the damage show when it was written, so a copy has to cover that time. Damage at either end, or in a part that was sorted by key, extends to midnight.
+That is conservative for a network that did not run all day. **Test:** `DamagedTailTest`.
 
 ## The share of a running span
 

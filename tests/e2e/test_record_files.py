@@ -180,21 +180,27 @@ def test_a_report_from_one_archive_has_the_running_totals_of_another_region(netw
     assert report["clients"][0]["released_bytes"] >= released_bytes - 25 * PACKET_BYTES
 
 
-@pytest.mark.parametrize("has_spools", [True, False])
-def test_gateways_that_restart_while_no_archive_runs_lose_no_record_silently(network, live_feed, has_spools):
+# With one packet, the region crashes before it has noticed the loss of the archives.
+@pytest.mark.parametrize(
+    "packet_count, has_spools, has_witnesses",
+    [(1500, True, False), (1500, False, True), (1, True, False), (1, False, False)],
+)
+def test_gateways_that_restart_while_no_archive_runs_lose_no_record_silently(
+    network, live_feed, packet_count, has_spools, has_witnesses
+):
     network.start_nodes()
     live_feed.start()
     wait_for_complete_time(network)
     archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
     for name in archives:
         network.stop_process(name, signal.SIGKILL)
+    archive_loss_time = time.monotonic()
     brief = Subscription(network, "brief").start_subscriber()
-    brief.wait_for_packets(1500)
+    brief.wait_for_packets(packet_count)
     network.stop_process("brief")
-    wait_until(lambda: len(list(network.directory.glob("keys/gateway-*.delivery"))) == 2, "both gateways spool")
-    time.sleep(4)  # Exceeds the time until the edges are witnesses.
-    # An edge repeats a final report for ten minutes.
-    names = [name for name in network.get_nodes() if name not in archives and (has_spools or "gateway" in name)]
+    # The edges are witnesses 7 s after the loss of the archives, and a gateway spools twice a second.
+    time.sleep(max(archive_loss_time + 9 - time.monotonic(), 1) if has_witnesses else 1)
+    names = [name for name in network.get_nodes() if name not in archives and (not has_witnesses or "gateway" in name)]
     for name in names:
         network.stop_process(name, signal.SIGKILL)
     for directory in [] if has_spools else network.directory.glob("keys/*.delivery"):

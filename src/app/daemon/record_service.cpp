@@ -78,7 +78,7 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
         [credentials](const Identity& identity) { return credentials.get_revocations().is_denied(identity); });
   }
   if (role_ == Role::kGateway) {
-    RecordFiles spool(spool_directory);
+    RecordSpool spool(spool_directory);
     restore_spool(spool);
     writer_ = std::jthread(
         [this, spool = std::move(spool)](const std::stop_token& stop) mutable { run_spool_writer(stop, spool); });
@@ -177,6 +177,7 @@ RecordCoverage RecordService::find_coverage(const RecordQuery& query) {
   std::unique_lock lock(mutex_);
   if (files_ && !coverage_wakeup_.wait_for(lock, kLoadTimeout, [this] { return is_coverage_known_; }))
     return {{}, {}, "its disk"};
+  keeper_.get_interruption_recorder().record_interruptions();
   RecordCoverage coverage;
   for (const auto& [region, time] : get_covered_times(read_wall_clock()))
     coverage.received_time = std::min(coverage.received_time, time);
@@ -209,31 +210,37 @@ void RecordService::record_read_error(const RecordReader& reader) {
     spdlog::error("delivery records are incomplete: {}", error.message);
 }
 
-void RecordService::restore_spool(const RecordFiles& spool) {
-  Ledger ledger;
-  RecordReader reader = spool.create_reader({});
-  merge_records(reader, ledger);
-  if (reader.get_error()) record_read_error(reader);
-  std::vector<Record> records = ledger.select_records({});
-  std::ranges::sort(records, {}, &Record::get_end);
+void RecordService::restore_spool(RecordSpool& spool) {
+  const RecordSpool::Contents contents = spool.load_records(start_time_);
+  if (contents.error) spdlog::error("the spool of delivery records is incomplete: {}", contents.error->message);
   const std::lock_guard lock(mutex_);
-  keeper_.get_archive_contact().restore_records(records, read_wall_clock());
+  keeper_.get_archive_contact().restore_records(contents.records, contents.retention_start, read_wall_clock());
 }
 
-void RecordService::run_spool_writer(const std::stop_token& stop, RecordFiles& spool) {
+void RecordService::run_spool_writer(const std::stop_token& stop, RecordSpool& spool) {
   pthread_setname_np(pthread_self(), "records");
-  bool has_files = false;
+  Instant generation_time = read_monotonic_clock();
+  bool has_warned = false;
   std::unique_lock lock(mutex_);
+  ArchiveContact& contact = keeper_.get_archive_contact();
   do {
     wakeup_.wait_for(lock, stop, kSpoolWriteInterval, [] { return false; });
-    const bool is_spooling = keeper_.get_archive_contact().is_spooling();
-    if (!std::exchange(has_files, is_spooling) && !is_spooling) continue;
-    const std::vector<Record> records = keeper_.get_archive_contact().take_unarchived_records();
+    const std::vector<Record> records = contact.take_unarchived_records();
+    const bool is_settled = contact.is_settled();
     lock.unlock();
-    const Result<> written = is_spooling ? spool.append_records(records) : Result<>{};
-    if (!is_spooling) spool.remove_files();
+    if (is_settled && read_monotonic_clock() - generation_time > ArchiveContact::kBacklogCopyTime) {
+      spool.remove_old_generation();
+      generation_time = read_monotonic_clock();
+    }
+    const Result<> written = spool.append_records(records);
+    if (!written && !std::exchange(has_warned, true)) {
+      spdlog::warn("cannot spool delivery records: {}; set STATE_DIRECTORY to a writable directory",
+                   written.error().message);
+    }
     lock.lock();
-    disk_problem_ = written ? "" : "delivery records that no archive has are not spooled: " + written.error().message;
+    disk_problem_ = written || !contact.has_backlog()
+                        ? ""
+                        : "delivery records that no archive has are not spooled: " + written.error().message;
   } while (!stop.stop_requested());
 }
 
@@ -246,6 +253,9 @@ void RecordService::run_writer(const std::stop_token& stop) {
   FileCopier copier(*files_, *config, node_name_, read_wall_clock(), Random::draw_system_seed(),
                     [this](const ArchiveEnvelope& envelope) { route_envelope(node_name_, envelope); });
   coverage_tracker_.read_files(*files_, *config);
+  lock.lock();
+  keeper_.get_interruption_recorder().start(coverage_tracker_.list_stored_activities(), kDiskSource);
+  lock.unlock();
   std::vector<std::string> names_without_activity = files_->list_names_without_activity();
   Instant write_time = read_monotonic_clock() + kWriteInterval;
   do {
@@ -286,6 +296,8 @@ void RecordService::run_writer(const std::stop_token& stop) {
 void RecordService::write_changes(const NetworkConfig& config, FileCopier& copier) {
   std::vector<Record> records;
   std::unique_lock lock(mutex_);
+  // After a restart, the files' last activity no longer shows an interruption before it.
+  keeper_.get_interruption_recorder().record_interruptions();
   const uint64_t last_change = keeper_.get_ledger().get_last_change();
   keeper_.get_ledger().visit_changes(written_change_, kDiskSource, [&](uint64_t, const Record& record) {
     records.push_back(record);

@@ -15,6 +15,7 @@
 #include "operations/records/file_copier.h"
 #include "operations/records/record_coverage.h"
 #include "operations/records/record_keeper.h"
+#include "operations/records/record_spool.h"
 #include "platform/event_loop.h"
 
 namespace feedrelay {
@@ -49,8 +50,8 @@ class RecordService {
   RecordCoverage find_coverage(const RecordQuery& query);
   void load_records();
   void record_read_error(const RecordReader& reader);
-  void restore_spool(const RecordFiles& spool);
-  void run_spool_writer(const std::stop_token& stop, RecordFiles& spool);
+  void restore_spool(RecordSpool& spool);
+  void run_spool_writer(const std::stop_token& stop, RecordSpool& spool);
   void run_writer(const std::stop_token& stop);
   void write_changes(const NetworkConfig& config, FileCopier& copier);
 

@@ -5,12 +5,6 @@
 #include <utility>
 
 namespace feedrelay {
-namespace {
-
-// Suffices for the largest ledger.
-constexpr Duration kBacklogCopyTime = 1min;
-
-}  // namespace
 
 WallTime find_archive_contact_time(const Ledger& ledger, const NetworkConfig& config) {
   std::set<std::string_view> unreachable_nodes;
@@ -29,7 +23,8 @@ WallTime find_archive_contact_time(const Ledger& ledger, const NetworkConfig& co
   return time;
 }
 
-void ArchiveContact::restore_records(const std::vector<Record>& records, WallTime now) {
+void ArchiveContact::restore_records(const std::vector<Record>& records, WallTime retention_start, WallTime now) {
+  retention_start_ = retention_start;
   if (records.empty()) return;
   // Ledgers expire in the order of their changes, so this empty period keeps older records in each one on their route.
   ledger_.merge({.series = {.id = mix_bits(hash_text(region_) + static_cast<uint64_t>(now.time_since_epoch() / 1ns))},
@@ -39,8 +34,8 @@ void ArchiveContact::restore_records(const std::vector<Record>& records, WallTim
                  .region = region_,
                  .start = now});
   for (const Record& record : records) ledger_.merge(record);
-  saved_change_ = pending_change_ = ledger_.get_last_change();
-  is_spooling_ = has_restored_records_ = true;
+  taken_change_ = saved_change_ = pending_change_ = ledger_.get_last_change();
+  has_restored_records_ = true;
 }
 
 void ArchiveContact::review(const ClockReading& time, const NetworkConfig& config) {
@@ -50,21 +45,26 @@ void ArchiveContact::review(const ClockReading& time, const NetworkConfig& confi
   // In a network that is starting, the first activities have yet to be copied.
   is_lost_ = loss_time_ == time.now && time.now - first_review_time_ > kRegionCheckpointInterval;
   is_settled_ = time.now - std::max(loss_time_, first_review_time_) > kBacklogCopyTime;
-  is_spooling_ = is_lost_ || (is_spooling_ && !is_settled_);
-  has_restored_records_ &= is_spooling_;
-  if (is_spooling_ || time.now - pending_change_time_ < 2 * kTimeout) return;
+  has_backlog_ = is_lost_ || (has_backlog_ && !is_settled_);
+  has_restored_records_ &= !is_settled_;
+  if (has_backlog_ || time.now - pending_change_time_ < 2 * kTimeout) return;
   saved_change_ = std::max(saved_change_, std::exchange(pending_change_, ledger_.get_last_change()));
   pending_change_time_ = time.now;
 }
 
+// A loss of the contact shows only after kTimeout, so subscriptions and the activity are always spooled. Other events
+// are not: restored after the ledgers have expired their successors, they would be taken for the current state.
 std::vector<Record> ArchiveContact::take_unarchived_records() {
   std::vector<Record> records;
-  if (!is_spooling_) return records;
-  ledger_.visit_changes(saved_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
-    if (record.region == region_) records.push_back(record);
-    return true;
-  });
-  saved_change_ = ledger_.get_last_change();
+  ledger_.visit_changes(has_backlog_ ? saved_change_ : taken_change_, Ledger::kNoSource,
+                        [&](uint64_t /*change*/, const Record& record) {
+                          if (record.region == region_ &&
+                              (has_backlog_ || !record.is_event() || record.event == EventKind::kRegionActive))
+                            records.push_back(record);
+                          return true;
+                        });
+  taken_change_ = ledger_.get_last_change();
+  if (has_backlog_) saved_change_ = taken_change_;
   return records;
 }
 

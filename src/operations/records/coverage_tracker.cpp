@@ -18,7 +18,7 @@ void CoverageTracker::read_files(const RecordFiles& files, const NetworkConfig& 
       add_records(*records, {});
       for (const Record& record : *records) {
         if (record.event == EventKind::kRegionActive && record.get_end() == activity_ends_.at(record.subject))
-          stored_activities_[record.subject] = {record.series, record.get_end(), record.get_end()};
+          stored_activities_[record.subject] = {record, record.get_end()};
       }
     }
     const auto needs_earlier_file = [&](const NodeConfig& node) {
@@ -45,7 +45,7 @@ std::optional<WallTime> CoverageTracker::add_records(std::span<const Record> rec
         interruption_start = std::min(interruption_start.value_or(end), end);
       end = std::max(end, record.get_end());
       const auto stored = stored_activities_.find(record.subject);
-      if (stored != stored_activities_.end() && stored->second.series == record.series)
+      if (stored != stored_activities_.end() && stored->second.record.series == record.series)
         stored->second.end = std::max(stored->second.end, record.get_end());
     }
   }
@@ -66,13 +66,20 @@ std::map<std::string, WallTime> CoverageTracker::get_covered_times(const Network
   return covered_times;
 }
 
+std::vector<Record> CoverageTracker::list_stored_activities() const {
+  std::vector<Record> records;
+  records.reserve(stored_activities_.size());
+  for (const auto& [region, activity] : stored_activities_) records.push_back(activity.record);
+  return records;
+}
+
 bool CoverageTracker::is_downtime_covered(const NetworkConfig& config, WallTime start_time,
                                           Duration max_downtime) const {
   return std::ranges::all_of(config.nodes, [&](const NodeConfig& node) {
     if (node.role != Role::kGateway) return true;
     const auto stored = stored_activities_.find(node.region);
-    return stored != stored_activities_.end() && start_time - stored->second.stored_end <= max_downtime &&
-           stored->second.end > std::max(start_time, stored->second.stored_end);
+    return stored != stored_activities_.end() && start_time - stored->second.record.get_end() <= max_downtime &&
+           stored->second.end > std::max(start_time, stored->second.record.get_end());
   });
 }
 

@@ -21,16 +21,17 @@ class CoverageTracker {
   std::optional<WallTime> add_records(std::span<const Record> records, WallTime now);
   // By region: the time up to which its records are here. Zero if there is no record at all.
   std::map<std::string, WallTime> get_covered_times(const NetworkConfig& config) const;
+  // Each region's last activity in the files.
+  std::vector<Record> list_stored_activities() const;
   // True if each region's leader has recorded without interruption from its last stored activity, which was at most
   // `max_downtime` before `start_time`, until after `start_time`. It then holds all records of that downtime.
   bool is_downtime_covered(const NetworkConfig& config, WallTime start_time, Duration max_downtime) const;
 
  private:
-  // The series of a region's last activity in the files.
+  // A region's last activity in the files.
   struct StoredActivity {
-    SeriesKey series;
-    WallTime stored_end;
-    WallTime end;
+    Record record;
+    WallTime end;  // Of the series, with the records that were added since.
   };
 
   std::map<std::string, StoredActivity> stored_activities_;  // By region.

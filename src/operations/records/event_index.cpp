@@ -51,7 +51,9 @@ std::string_view get_event_name(EventKind kind) {
                               "feed_removed",
                               "feed_restored",
                               "recording_witnessed",
-                              "shared_loss"};
+                              "shared_loss",
+                              "recording_interrupted",
+                              "records_retained"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -68,7 +70,7 @@ std::string describe_event(const Event& event) {
                                 "",
                                 "",
                                 "{0} is down",
-                                "delivery records of region {0} are lost",
+                                "delivery records of region {0} are lost or cannot be verified",
                                 "the ingests lack packets that the publisher of {0} sends",
                                 "another publisher of {0} is lost, and may have input",
                                 "",
@@ -76,7 +78,9 @@ std::string describe_event(const Event& event) {
                                 "",
                                 "",
                                 "",
-                                "most links between {0} and its subscribers lose packets, at an unknown end"};
+                                "most links between {0} and its subscribers lose packets, at an unknown end",
+                                "",
+                                ""};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
 }
 
@@ -101,6 +105,7 @@ EventIndex::EventIndex(std::span<const Record> records) {
     }
   }
   for (auto& [feed, segments] : segments_) std::ranges::stable_sort(segments, {}, &Segment::start);
+  add_unverified_interruptions(records);
   for (size_t index = 0; index < records.size(); ++index) {
     const Record& record = records[index];
     if (record.event == EventKind::kRecordingWitnessed) add_witnessed_loss(record);
@@ -128,6 +133,32 @@ void EventIndex::add_witnessed_loss(const Record& record) {
   events_[{EventKind::kRecordsLost, record.subject}].push_back(
       {EventKind::kRecordsLost, record.subject, record.node,
        std::max(record.start, recorded_time - kRegionCheckpointInterval), record.get_end(), false, record.region});
+}
+
+// The parts of each interruption that neither a leader's activity nor its record of retention covers.
+void EventIndex::add_unverified_interruptions(std::span<const Record> records) {
+  std::map<std::string, std::vector<Event>> covered_periods;  // By region.
+  for (const Record& record : records) {
+    if (record.event != EventKind::kRegionActive && record.event != EventKind::kRecordsRetained) continue;
+    // The end of an open record is that of its last checkpoint.
+    covered_periods[record.subject].push_back(
+        {.start = record.start, .end = record.get_end() + kRegionCheckpointInterval});
+  }
+  for (auto& [region, periods] : covered_periods) periods = join_events(std::move(periods));
+  for (const Record& record : records) {
+    if (record.event != EventKind::kRecordingInterrupted) continue;
+    const std::vector<Event>& periods = covered_periods[record.subject];
+    auto period = std::ranges::upper_bound(periods, record.start, {}, &Event::end);
+    for (WallTime start = record.start; start < record.get_end(); start = (period++)->end) {
+      const WallTime end = period != periods.end() ? std::min(period->start, record.get_end()) : record.get_end();
+      if (start < end) {
+        events_[{EventKind::kRecordsLost, record.subject}].push_back({EventKind::kRecordsLost, record.subject, "",
+                                                                      start - kRegionCheckpointInterval, end, false,
+                                                                      record.region});
+      }
+      if (period == periods.end()) break;
+    }
+  }
 }
 
 // Nobody closes an event after its region has been removed, or has been down for longer than gateways keep records.

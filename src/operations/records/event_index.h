@@ -73,6 +73,7 @@ class EventIndex {
   };
 
   void add_witnessed_loss(const Record& record);
+  void add_unverified_interruptions(std::span<const Record> records);
   WallTime find_recording_end(const std::string& region, WallTime start, WallTime end) const;
   WallTime find_open_end(const Record& record) const;
   std::vector<Event> remove_air_time(const std::vector<Event>& off_air_events) const;

@@ -284,6 +284,8 @@ void EventRecorder::record_activity(const ClockReading& time, const NetworkConfi
     activity_record_ = writer_.create_event(EventKind::kRegionActive, region_, time.wall_time);
     activity_record_->silence = config.delay;
   }
+  activity_record_->set_gateway_count(static_cast<uint64_t>(std::ranges::count_if(
+      config.nodes, [&](const NodeConfig& node) { return node.role == Role::kGateway && node.region == region_; })));
   writer_.extend_event(*activity_record_, time.wall_time, false, kRegionCheckpointInterval);
 }
 

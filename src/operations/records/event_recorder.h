@@ -41,6 +41,13 @@ class EventRecorder {
 
   bool is_feed_recorded(const std::string& feed, WallTime now) const { return feeds_.is_recorded(feed, now); }
   bool is_reachable(Instant now, const std::string& node) const;
+  // kNever unless `node` has been heard within the timeout.
+  Instant get_run_start_time(Instant now, const std::string& node) const {
+    const auto found = nodes_.find(node);
+    return found != nodes_.end() && now - found->second.heard_time <= kNodeTimeout ? found->second.run_start_time
+                                                                                   : kNever;
+  }
+  bool is_leader() const { return is_leader_; }
   // Whether the gateway `node` is reachable, and copies from `region`.
   bool has_source_region(Instant now, const std::string& node, const std::string& region) const;
   // True if no node has been heard for the timeout. The fault is then likely to be this gateway's own.

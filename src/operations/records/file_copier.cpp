@@ -45,15 +45,44 @@ bool lacks_records(const Ledger& copy, const Ledger& ledger, WallTime time) {
   return is_lacking;
 }
 
-// True if the activity file at `path` shows that a leader recorded at a time before `time` which `ledger` lacks.
+// True if `ledger` has the activity of some region from `start` to `end`. Release 0.2.0 recorded none, so any of its
+// records counts.
+bool covers_period(const Ledger& ledger, WallTime start, WallTime end) {
+  std::vector<Record> records = ledger.select_records({start, end});
+  const auto is_no_activity = [](const Record& record) { return record.event != EventKind::kRegionActive; };
+  if (!std::ranges::all_of(records, is_no_activity)) std::erase_if(records, is_no_activity);
+  std::ranges::sort(records, {}, &Record::start);
+  for (const Record& record : records) {
+    if (record.start > start + kMaxCheckpointLag) break;
+    start = std::max(start, record.get_end());
+  }
+  return start + kMaxCheckpointLag >= end;
+}
+
+// The start of the first record in `ledger` that continues one of the day before `day`, or else `day`.
+WallTime find_first_start(const Ledger& ledger, WallTime day) {
+  WallTime start = WallTime::max();
+  ledger.visit_events([&](const Record& record) {
+    if (record.index > 0 && record.start <= day + kMaxSpanDuration) start = std::min(start, record.start);
+  });
+  return start != WallTime::max() ? start : day;
+}
+
+// True if the activity file at `path` shows that a leader recorded, or may have, at a time before `time` which `ledger`
+// lacks.
 bool lacks_activity(const Ledger& ledger, const fs::path& path, WallTime time) {
   Ledger activities;
   RecordReader reader({path}, {});
   merge_records(reader, activities);
   return std::ranges::any_of(activities.select_records({}), [&](const Record& activity) {
+    const WallTime end = std::min(activity.get_end(), time);
+    // What was open at midnight is in the previous day's file.
+    if (activity.subject.empty()) {
+      const WallTime day = activity.start - activity.start.time_since_epoch() % 24h;
+      return !covers_period(ledger, std::max(activity.start, find_first_start(ledger, day)), end);
+    }
     const Record* held = ledger.find_record(activity.get_key());
-    return (held != nullptr ? held->get_end() : activity.start) + kMaxCheckpointLag <
-           std::min(activity.get_end(), time);
+    return (held != nullptr ? held->get_end() : activity.start) + kMaxCheckpointLag < end;
   });
 }
 
@@ -254,6 +283,8 @@ void FileCopier::send_file_parts(const ArchiveEnvelope& envelope, const FileRequ
   if (const auto name = std::ranges::lower_bound(*names, request.file_name); name != names->end()) {
     part.file_name = *name;
     part.state = get_file_state(*name);
+    // The request is repeated after its timeout.
+    if (request.is_for_activity && !files_.create_activity_file(*name)) return;
     const fs::path path = request.is_for_activity ? files_.get_activity_path(*name) : files_.get_directory() / *name;
     file.emplace(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     if (file->get() < 0 && errno != ENOENT) return report_read_error(envelope, part);
@@ -333,6 +364,7 @@ Result<> FileCopier::store_activity(Instant now, const Source& source) {
   const std::string name = fs::path(source.file_name).filename();
   Ledger activities;
   decode_records(source.bytes, {}, activities);
+  if (Result<> created = files_.create_activity_file(name); !created) return created;
   if (Result<> appended = files_.append_activities(name, activities.select_records({})); !appended) return appended;
   Ledger ledger;
   RecordReader reader({files_.get_directory() / name}, {});
@@ -348,6 +380,7 @@ Result<> FileCopier::store_file(Instant now, const Source& source, FileState sta
   Ledger ledger;
   RecordReader reader({files_.get_directory() / name}, {});
   merge_records(reader, ledger);
+  if (Result<> created = files_.create_activity_file(name); !created) return created;
   const uint64_t last_own_change = ledger.get_last_change();
   Ledger copy;
   decode_records(source.bytes, {}, copy);

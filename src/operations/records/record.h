@@ -50,11 +50,15 @@ enum class EventKind : uint8_t {
   kRecordingWitnessed,
   // No evidence. As kEdgeImpaired, but the edge's heartbeats arrive, so the loss may be at either end of the links.
   kSharedLoss,
+  // Evidence about a region.
+  kRecordingInterrupted,  // An archive has had none of its activity after that of the leader `node`.
+  kRecordsRetained,       // Its gateways have lost no record of this time.
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
   return (EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive) ||
-         (EventKind::kAirSegment <= kind && kind <= EventKind::kRecordingWitnessed);
+         (EventKind::kAirSegment <= kind && kind <= EventKind::kRecordingWitnessed) ||
+         kind >= EventKind::kRecordingInterrupted;
 }
 
 // The values are stored.
@@ -112,14 +116,17 @@ struct Record {
 
   RecordKey get_key() const { return {series, index}; }
   WallTime get_end() const { return start + duration; }
+  // Of an EventKind::kRegionActive or kRecordingInterrupted: the region's gateways, as known to the leader `node`.
+  uint64_t get_gateway_count() const { return released_packets; }
+  void set_gateway_count(uint64_t count) { released_packets = count; }
   bool is_event() const { return event != EventKind::kNone; }
   bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
   bool is_evidence() const { return is_evidence_kind(event); }
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kSharedLoss && state <= DeliveryState::kKeyframeWait &&
-           is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kRecordsRetained &&
+           state <= DeliveryState::kKeyframeWait && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
            0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence &&

@@ -18,6 +18,22 @@ constexpr size_t kMaxUnwrittenCountPerFile = 250'000;
 constexpr uint64_t kMinCompactionGain = 4 << 20;
 constexpr uint64_t kMinActivityCompactionGain = 64 << 10;
 
+// An activity without a subject for each period of `day` that the damaged parts of the file at `path` may have had.
+std::vector<Record> describe_damage(const fs::path& path, WallTime day) {
+  std::vector<std::pair<WallTime, WallTime>> periods{{WallTime{}, WallTime::max()}};
+  if (const Result<std::string> text = read_text_file(path))
+    periods = find_damaged_periods({reinterpret_cast<const uint8_t*>(text->data()), text->size()});
+  std::vector<Record> records;
+  for (const auto& [start, end] : periods) {
+    Record& record = records.emplace_back();
+    record.series.id = static_cast<uint64_t>(start.time_since_epoch() / 1ns);
+    record.event = EventKind::kRegionActive;
+    record.start = std::clamp(start, day, day + 24h);
+    record.duration = std::clamp(end, day, day + 24h) - record.start;
+  }
+  return records;
+}
+
 }  // namespace
 
 std::string format_record_file_name(WallTime time) {
@@ -60,7 +76,8 @@ Result<> RecordFiles::append_records(std::span<const Record> records) {
   for (const Record& record : records) days[format_record_file_name(record.start)].push_back(record);
   Result<> result;
   for (const auto& [name, day] : days) {
-    Result<> written = append_to_file(directory_ / name, day, kMinCompactionGain);
+    Result<> written = create_activity_file(name);
+    if (written) written = append_to_file(directory_ / name, day, kMinCompactionGain);
     if (written) written = append_activities(name, day);
     if (written) continue;
     result = written;
@@ -85,14 +102,24 @@ std::vector<std::string> RecordFiles::list_names_without_activity() const {
 }
 
 Result<> RecordFiles::create_activity_file(const std::string& name) {
+  std::error_code error;
+  if (fs::exists(get_activity_path(name), error) || !fs::exists(directory_ / name, error)) return {};
   Ledger activities;
+  bool is_legacy = true;
   RecordReader reader({directory_ / name}, {});
   while (const std::optional<std::vector<Record>> records = reader.read_part()) {
     for (const Record& record : *records) {
       if (record.event == EventKind::kRegionActive) activities.merge(record);
+      is_legacy &= record.is_legacy;
     }
   }
-  return append_to_file(get_activity_path(name), activities.select_records({}), kMinActivityCompactionGain);
+  if (const std::optional<WallTime> day = parse_record_file_name(name); day && is_legacy && reader.get_error()) {
+    for (const Record& record : describe_damage(directory_ / name, *day)) activities.merge(record);
+  }
+  const Buffer bytes = encode_records(activities.select_records({}));
+  return create_directory_tree(get_activity_path(name).parent_path()).and_then([&] {
+    return replace_text_file(get_activity_path(name), {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  });
 }
 
 Result<> RecordFiles::append_activities(const std::string& name, std::span<const Record> records) {
@@ -120,6 +147,10 @@ Result<> RecordFiles::append_to_file(const fs::path& path, std::span<const Recor
   if (static_cast<uint64_t>(size) < 2 * compacted_sizes_[path] + min_compaction_gain) return {};
   compacted_sizes_[path] = static_cast<uint64_t>(size);
   return compact_file(path, false);
+}
+
+Result<> RecordFiles::remove_damage(const std::string& name) {
+  return create_activity_file(name).and_then([&] { return compact_file(directory_ / name, true); });
 }
 
 Result<> RecordFiles::compact_file(const fs::path& path, bool removes_damage) {

@@ -33,7 +33,7 @@ class RecordFiles {
   // One thread at a time may call it.
   Result<> append_records(std::span<const Record> records);
   // Rewrites the file without its damaged bytes. Call it on the thread of append_records.
-  Result<> remove_damage(const std::string& name) { return compact_file(directory_ / name, true); }
+  Result<> remove_damage(const std::string& name);
   // A loss marker states that the file `name` may lack records of which no intact copy is known. A reader of that file
   // has an error. Call these on the thread of append_records.
   Result<> create_loss_marker(const std::string& name);
@@ -51,7 +51,8 @@ class RecordFiles {
   std::filesystem::path get_activity_path(const std::string& name) const;
   // The files that have none, as those of earlier releases. Sorted.
   std::vector<std::string> list_names_without_activity() const;
-  // Adds what is readable of the file `name` to it. Call it on the thread of append_records.
+  // Creates it from what is readable of the file `name`, unless it exists. For each damaged part of an earlier
+  // release's file, it gets a record without a subject. Call it on the thread of append_records.
   Result<> create_activity_file(const std::string& name);
   // Adds those among `records` to it. Call it on the thread of append_records.
   Result<> append_activities(const std::string& name, std::span<const Record> records);

@@ -41,6 +41,8 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       losses_(ledger_, self_.region),
       archive_contact_(ledger_, self_.region),
       witness_(ledger_, self_, mix_bits(seed + 2), send_),
+      interruptions_(ledger_, self_.region),
+      retentions_(ledger_, self_.region),
       heartbeat_{mix_bits(seed + 1)},
       review_time_(now),
       run_start_time_(now),
@@ -150,7 +152,11 @@ void RecordKeeper::receive_heartbeat(Instant now, const NodeConfig& sender, Hear
       events_.mark_region_heard(now, region);
     }
   }
-  if (sender.role == Role::kGateway) ingest_list_hashes_[sender.name] = heartbeat.ingest_list_hash;
+  if (sender.role == Role::kGateway) {
+    ingest_list_hashes_[sender.name] = heartbeat.ingest_list_hash;
+    peer_continuities_[sender.name] = {now - std::clamp<Duration>(heartbeat.contact_age, 0s, kMaxRecordDuration),
+                                       heartbeat.retention_start};
+  }
   join_tracker_.record_heartbeat(now, heartbeat);
   events_.receive_heartbeat(now, sender, std::move(heartbeat));
 }
@@ -223,6 +229,7 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
   }
   if (self_.role == Role::kIngest || !publishers.empty()) send_inputs(time.now, publishers);
   request_changes(time);
+  interruptions_.record_interruptions();
   ledger_.limit_client_share(kMaxRecordCount);
   ledger_.expire(archive_contact_.has_restored_records() ? WallTime{} : time.wall_time - kMaxRecordAge, kMaxRecordCount,
                  [this](const Record& record) { losses_.note_eviction(record); });
@@ -231,6 +238,8 @@ void RecordKeeper::review(const ClockReading& time, const std::vector<PublisherS
 }
 
 void RecordKeeper::review_gateway(const ClockReading& time, std::span<const LinkStatus> links) {
+  // Without a spool, a gateway has what it has recorded since its start.
+  if (!archive_contact_.get_retention_start()) archive_contact_.restore_records({}, time.wall_time, time.wall_time);
   losses_.record_losses();
   announce_ingests(time.now);
 
@@ -245,6 +254,10 @@ void RecordKeeper::review_gateway(const ClockReading& time, std::span<const Link
   if (catch_up_time_ <= resume_time_ && !join_tracker_.is_joining() && has_caught_up(time.now))
     catch_up_time_ = time.now;
   const bool is_leader = find_leader(time.now).name == self_.name && catch_up_time_ > resume_time_;
+  if (is_leader) {
+    retentions_.review(time.wall_time, *config_, !events_.is_leader(),
+                       [&](const NodeConfig& node) { return find_continuity(time, node); });
+  }
   events_.review(time, *config_, links, is_leader);
   subscriptions_.set_split_time(splits_.update_split_time(time.wall_time));
   subscriptions_.review(time, *config_, is_leader);
@@ -255,6 +268,18 @@ void RecordKeeper::review_gateway(const ClockReading& time, std::span<const Link
   }
   witness_.review(time, *config_, is_leader, archive_contact_);
   replicator_.set_staleness(find_staleness(time.now));
+}
+
+NodeContinuity RecordKeeper::find_continuity(const ClockReading& time, const NodeConfig& node) const {
+  if (node.name == self_.name)
+    return {time.to_wall_time(resume_time_), archive_contact_.get_retention_start().value_or(WallTime::max())};
+  const Instant run_start_time = events_.get_run_start_time(time.now, node.name);
+  if (run_start_time == kNever) return {};
+  if (node.role != Role::kGateway) return {time.to_wall_time(run_start_time)};
+  const auto peer = peer_continuities_.find(node.name);
+  if (peer == peer_continuities_.end() || replicator_.get_synchronized_time(node.name) < run_start_time) return {};
+  const auto& [resume_time, retention_start] = peer->second;
+  return {time.to_wall_time(resume_time), retention_start.value_or(WallTime::max())};
 }
 
 // Afterwards each subscriber has reported, or has been marked silent.
@@ -292,6 +317,8 @@ Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const 
   heartbeat.run_age = now - run_start_time_;
   heartbeat.gateway_list_age = now - gateway_list_time_;
   heartbeat.ingest_list_hash = ingest_list_hash_;
+  heartbeat.contact_age = now - resume_time_;
+  heartbeat.retention_start = archive_contact_.get_retention_start();
   return encode_message(heartbeat);
 }
 

@@ -9,6 +9,7 @@
 #include "operations/records/backlog_tracker.h"
 #include "operations/records/checkpoint_publisher.h"
 #include "operations/records/event_recorder.h"
+#include "operations/records/interruption_recorder.h"
 #include "operations/records/join_tracker.h"
 #include "operations/records/loss_recorder.h"
 #include "operations/records/recording_witness.h"
@@ -41,6 +42,7 @@ class RecordKeeper {
 
   Ledger& get_ledger() { return ledger_; }
   ArchiveContact& get_archive_contact() { return archive_contact_; }
+  InterruptionRecorder& get_interruption_recorder() { return interruptions_; }
   // Set it while an archive reads its files into the ledger.
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
   // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.
@@ -67,6 +69,7 @@ class RecordKeeper {
   void send_feed_names(Instant now, const NodeConfig& ingest, const std::function<void(FeedInputs)>& send) const;
   void announce_ingests(Instant now);
   void review_gateway(const ClockReading& time, std::span<const LinkStatus> links);
+  NodeContinuity find_continuity(const ClockReading& time, const NodeConfig& node) const;
   bool is_recovering() const;
   Staleness find_staleness(Instant now) const;
   std::vector<uint32_t> list_source_regions(Instant now) const;
@@ -95,11 +98,15 @@ class RecordKeeper {
   LossRecorder losses_;
   ArchiveContact archive_contact_;
   RecordingWitness witness_;
+  InterruptionRecorder interruptions_;
+  RetentionRecorder retentions_;
 
   std::vector<std::string> gateway_names_;  // Of this region.
   Instant gateway_list_time_;               // Of their last change.
   uint32_t ingest_list_hash_ = 0;
   std::map<std::string, uint32_t> ingest_list_hashes_;  // By gateway of this region.
+  // Likewise: its `resume_time_` and the start of its retention.
+  std::map<std::string, std::pair<Instant, std::optional<WallTime>>> peer_continuities_;
   bool is_large_region_ = false;
   std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
   std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.

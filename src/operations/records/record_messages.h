@@ -78,10 +78,13 @@ struct Heartbeat {
   uint8_t skipped_count = 0;      // Edges only: the heartbeats since the last one that were not sent to this gateway.
   Duration gateway_list_age{};    // Since the sender's start, or the last change of its region's gateways.
   uint32_t ingest_list_hash = 0;  // Gateways only: of the names of its region's ingests.
+  std::optional<WallTime> retention_start{};  // Gateways only: since when it has lost no record.
+  Duration contact_age{};  // Gateways only: since its start, or the last time that it was paused or heard nobody.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age, ingest_list_hash);
+    visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age, ingest_list_hash,
+          retention_start, contact_age);
   }
 };
 

@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "archive/storage/segment_format.h"
 
 namespace feedrelay {
@@ -70,6 +73,27 @@ bool has_damaged_frames(Bytes bytes) {
     offset += size;
   }
   return false;
+}
+
+// A rewrite sorts the start of a file by key, in full frames. Only the frames after those are in the order of time.
+std::vector<std::pair<WallTime, WallTime>> find_damaged_periods(Bytes bytes) {
+  std::vector<std::pair<WallTime, WallTime>> periods;
+  std::optional<uint64_t> torn_frame_end;
+  std::optional<WallTime> write_time;  // Of the last intact frame, unless that is full.
+  bool follows_damage = false;
+  for (size_t offset = 0; offset < bytes.size();) {
+    std::vector<Record> records;
+    const auto [size, damaged_size] = decode_record_frames(bytes.subspan(offset), offset, 1, {}, records);
+    if (exceeds_torn_frame(bytes.subspan(offset), offset, damaged_size, torn_frame_end) &&
+        !std::exchange(follows_damage, true))
+      periods.emplace_back(write_time.value_or(WallTime{}), WallTime::max());
+    offset += size;
+    if (records.empty()) continue;
+    const WallTime time = std::ranges::max_element(records, {}, &Record::get_end)->get_end();
+    if (std::exchange(follows_damage, false) && write_time && time >= *write_time) periods.back().second = time;
+    write_time = records.size() < kRecordsPerFrame ? std::optional(time) : std::nullopt;
+  }
+  return periods;
 }
 
 Buffer encode_records(std::span<const Record> records, uint64_t offset) {

@@ -17,6 +17,9 @@ std::pair<size_t, size_t> decode_record_frames(Bytes bytes, uint64_t offset, siz
                                                std::vector<Record>& records);
 // Whether the contents of a file have damage other than a torn write.
 bool has_damaged_frames(Bytes bytes);
+// The periods in which the damaged parts of a file may have been written, as far as the intact frames next to them
+// show. An unknown start is zero, and an unknown end is WallTime::max().
+std::vector<std::pair<WallTime, WallTime>> find_damaged_periods(Bytes bytes);
 // `offset` is that of the result in its file. Without records, the result is empty.
 Buffer encode_records(std::span<const Record> records, uint64_t offset = 0);
 

@@ -11,6 +11,10 @@ class RecordCompletenessTest : public DeliveryRecordsTest {
     extra_nodes_ = {{"a-archive", Role::kArchive, "a"}};
     viewer_ = "a-archive";
   }
+  void SetUp() override {
+    DeliveryRecordsTest::SetUp();
+    keepers_.at("a-archive").get_interruption_recorder().start({}, Ledger::kNoSource);
+  }
 
   WallTime find_archive_complete_time(WallTime from = {}) {
     const RecordQuery query{from};
@@ -39,6 +43,16 @@ class RecordCompletenessTest : public DeliveryRecordsTest {
     for (const char* name : {"b-gateway-0", "b-gateway-1"}) start_node(name);
     is_cut_ = [](auto&, auto&) { return false; };
   }
+  ArchiveContact& get_contact(const std::string& gateway) { return keepers_.at(gateway).get_archive_contact(); }
+  void restore_spool(const std::string& gateway, const std::vector<Record>& records) {
+    get_contact(gateway).restore_records(records, kStart, get_time().wall_time);
+  }
+  void stop_region(Duration duration) {
+    for (const char* name : {"b-gateway-0", "b-gateway-1", "b-edge"}) keepers_.erase(name);
+    subscribers_[1].is_reporting = false;
+    run_for(duration);
+  }
+  bool is_complete() { return find_archive_complete_time() > get_time().wall_time - 5s; }
   size_t count_loss_records() {
     return std::ranges::count(keepers_.at("a-archive").get_ledger().select_events({}), EventKind::kRecordsLost,
                               &Record::event);
@@ -75,12 +89,18 @@ TEST_F(RecordCompletenessTest, GatewaysThatLoseUnarchivedRecordsWithTheirSpoolsA
   run_for(10s);
   EXPECT_LE(find_archive_complete_time(), cut_time);
   EXPECT_LE(find_archive_complete_time(cut_time + 19min), cut_time + 19min);
-  EXPECT_GT(find_archive_complete_time(cut_time + 20min + 1s), cut_time + 20min + 1s);
+  // No gateway has a spool, so the time until the next leader is incomplete too.
+  EXPECT_GT(find_archive_complete_time(cut_time + 20min + 5s), cut_time + 20min + 5s);
   EXPECT_THAT(create_report({})["events"].dump(), HasSubstr("records of region b are lost"));
 
-  // A spool turns up later.
-  keepers_.at("b-gateway-1").get_archive_contact().restore_records(spooled_records, get_time().wall_time);
+  // A spool turns up later. The other gateway may have recorded for longer.
+  restore_spool("b-gateway-1", spooled_records);
   run_for(10s);
+  EXPECT_GT(find_archive_complete_time(), cut_time + 20min - kRegionCheckpointInterval);
+  EXPECT_FALSE(is_complete());
+  restore_spool("b-gateway-0", spooled_records);
+  run_for(10s);
+  EXPECT_TRUE(is_complete());
   EXPECT_GT(find_archive_complete_time(), cut_time + 20min);
 }
 
@@ -102,6 +122,7 @@ TEST_F(RecordCompletenessTest, AHoleInASubscriptionsSpansIsALossOnlyAtAnInterrup
   run_short_spans(subscribers_[1], true);
   restart_gateways();
   start_node("b-edge");
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) restore_spool(name, {});
   run_for(30s);
   EXPECT_LE(find_archive_complete_time(), cut_time);
   EXPECT_GT(find_archive_complete_time(cut_time + 5s), cut_time + 25s);
@@ -113,22 +134,135 @@ TEST_F(RecordCompletenessTest, ARegionThatRestartsWithoutAnArchiveRestoresItsSpo
   restart_gateways();
   start_node("b-edge");
   ArchiveContact& contact = keepers_.at("b-gateway-1").get_archive_contact();
-  contact.restore_records(spooled_records, get_time().wall_time);
+  restore_spool("b-gateway-1", spooled_records);
   run_for(30s);
   EXPECT_EQ(create_report({.client = "brief"})["clients"][0]["released_packets"], 7);
-  EXPECT_TRUE(contact.is_spooling());
+  EXPECT_TRUE(contact.has_restored_records());
   run_for(1min);
-  EXPECT_FALSE(contact.is_spooling());
+  EXPECT_FALSE(contact.has_restored_records());
 }
 
-TEST_F(RecordCompletenessTest, ARestartOfGatewaysThatReachAnArchiveSpoolsAndLosesNothing) {
-  EXPECT_FALSE(keepers_.at("b-gateway-0").get_archive_contact().is_spooling());
+TEST_F(RecordCompletenessTest, ARestartOfGatewaysThatReachAnArchiveLosesNothing) {
+  const std::vector<Record> spooled_records = get_contact("b-gateway-0").take_unarchived_records();
   for (const char* name : {"b-gateway-0", "b-gateway-1"}) keepers_.erase(name);
   run_for(30s);
-  restart_gateways();
+  // The edge would have heard the other gateway record alone.
+  start_node("b-gateway-0");
+  restore_spool("b-gateway-0", spooled_records);
   run_for(10s);
   EXPECT_GT(find_archive_complete_time(), kStart + 45s);
-  EXPECT_FALSE(keepers_.at("b-gateway-0").get_archive_contact().is_spooling());
+  EXPECT_FALSE(get_contact("b-gateway-0").has_backlog());
+}
+
+TEST_F(RecordCompletenessTest, AChangeOfTheLeaderNeedsNoSpoolAndIsNeverUnverified) {
+  keepers_.erase("b-gateway-0");
+  for (int step = 0; step < 200; ++step) {
+    run_for(kStep);
+    ASSERT_THAT(create_report({})["events"].dump(), testing::Not(HasSubstr("records_lost")));
+  }
+  EXPECT_THAT(keepers_.at("a-archive").get_ledger().select_events({}),
+              testing::Contains(testing::Field(&Record::event, EventKind::kRecordingInterrupted)));
+}
+
+TEST_F(RecordCompletenessTest, ARegionThatCrashesBeforeItNoticesTheLossOfTheArchivesHasSpooledItsSubscriptions) {
+  const std::vector<Record> spooled_records = run_isolated_subscription(1s);
+  ASSERT_FALSE(get_contact("b-gateway-1").is_lost());
+  stop_region(20s);
+  restart_gateways();
+  start_node("b-edge");
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) restore_spool(name, spooled_records);
+  run_for(10s);
+  EXPECT_EQ(create_report({.client = "brief"})["clients"][0]["released_packets"], 7);
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(RecordCompletenessTest, ARegionThatRestartsWithoutItsSpoolsIsIncompleteThroughoutItsInterruption) {
+  const WallTime cut_time = get_time().wall_time;
+  run_isolated_subscription(1s);
+  stop_region(0s);
+  now_ += 72h;
+  run_for(10s);
+  restart_gateways();
+  start_node("b-edge");
+  const WallTime restart_time = get_time().wall_time;
+  run_for(15s);
+  EXPECT_LE(find_archive_complete_time(), cut_time);
+  const RecordQuery query{cut_time + 30h, cut_time + 31h};
+  EXPECT_LE(find_complete_time(keepers_.at("a-archive").get_ledger().select_records(query), query, kOngoing),
+            query.from);
+  EXPECT_GT(find_archive_complete_time(restart_time + 5s), restart_time + 10s);
+}
+
+TEST_F(RecordCompletenessTest, ARegionThatRestartsIsIncompleteUntilEachGatewayHasReturnedWithItsSpool) {
+  const std::vector<Record> spooled_records = get_contact("b-gateway-0").take_unarchived_records();
+  stop_region(20s);
+  start_node("b-edge");
+  for (const std::string name : {"b-gateway-0", "b-gateway-1"}) {
+    start_node(name);
+    restore_spool(name, spooled_records);
+    run_for(10s);
+    EXPECT_EQ(is_complete(), name == "b-gateway-1");
+  }
+}
+
+TEST_F(RecordCompletenessTest, TheSpoolOfAGatewayThatWasDownBeforeAnInterruptionVerifiesNothing) {
+  keepers_.erase("b-gateway-0");
+  run_for(20s);
+  const WallTime cut_time = get_time().wall_time;
+  run_isolated_subscription(1s);
+  keepers_.erase("b-gateway-1");
+  run_for(20s);
+  restart_gateways();
+  restore_spool("b-gateway-0", {});
+  run_for(15s);
+  EXPECT_LE(find_archive_complete_time(), cut_time);
+}
+
+TEST_F(RecordCompletenessTest, AGatewayThatWasIsolatedDuringAnInterruptionVerifiesNothing) {
+  const WallTime cut_time = get_time().wall_time;
+  is_cut_ = [](const std::string& from, const std::string& to) {
+    return from == "b-gateway-1" || to == "b-gateway-1" || (from[0] == 'b' && to[0] != 'b');
+  };
+  run_for(20s);
+  start_node("b-gateway-0");
+  start_node("b-edge");
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(15s);
+  EXPECT_LE(find_archive_complete_time(), cut_time);
+}
+
+TEST_F(RecordCompletenessTest, AGatewayThatIsAddedWhileItsRegionIsStoppedNeedsNoSpool) {
+  stop_region(20s);
+  NetworkConfig config = *config_;
+  config.nodes.insert(config.nodes.begin(), {"b-gateway-2", Role::kGateway, "b"});
+  config_ = std::make_shared<const NetworkConfig>(config);
+  for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+  for (const char* name : {"b-edge", "b-gateway-0", "b-gateway-1", "b-gateway-2"}) start_node(name);
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) restore_spool(name, {});
+  run_for(15s);
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(RecordCompletenessTest, ARegionThatIsStoppedForDaysIsCompleteWithItsSpools) {
+  const std::vector<Record> spooled_records = get_contact("b-gateway-0").take_unarchived_records();
+  stop_region(0s);
+  now_ += 72h;
+  run_for(10s);
+  start_node("b-edge");
+  restart_gateways();
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) restore_spool(name, spooled_records);
+  run_for(15s);
+  // The other regions were paused, and have evicted their last records without knowing that an archive has them.
+  EXPECT_GT(find_archive_complete_time(kStart + 1h), get_time().wall_time - 5s);
+}
+
+TEST_F(RecordCompletenessTest, TheLastLeadersSpoolAloneDoesNotVerifyALongInterruption) {
+  for (const char* name : {"b-gateway-0", "b-gateway-1"}) keepers_.erase(name);
+  run_for(5min);
+  start_node("b-gateway-0");
+  restore_spool("b-gateway-0", {});
+  run_for(15s);
+  EXPECT_FALSE(is_complete());
 }
 
 TEST_F(RecordCompletenessTest, AWitnessForgetsAPeriodOnceItIsArchived) {

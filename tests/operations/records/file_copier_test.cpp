@@ -284,6 +284,36 @@ TEST_P(DamagedTailTest, AnArchiveThatWasDownExactlyDuringTheDamagedBytesRepairsN
   for (const char* name : {"a", "b", "c"}) EXPECT_EQ(has_reader_error(name), !GetParam()) << name;
 }
 
+// The damaged archive has a minute that the other one lacks, unless the parameter is true.
+TEST_P(DamagedTailTest, AFileWithoutAnActivityFileIsRepairedOnlyByACopyOfTheTimeAroundItsDamage) {
+  for (const EventKind kind : {EventKind::kRegionActive, EventKind::kOffAir}) {
+    fs::remove_all(directory_);
+    const std::string file_name = format_record_file_name(kNoon - 72h);
+    const fs::path path = directory_ / "b" / file_name;
+    std::vector<uintmax_t> sizes;
+    for (uint64_t minute = 0; minute < 3; ++minute) {
+      const Record record{.series = {"", minute},
+                          .event = kind,
+                          .subject = "a",
+                          .start = kNoon - 72h + static_cast<int>(minute) * 1min,
+                          .duration = 1min,
+                          .is_legacy = true};
+      for (const auto& [name, archive] : archives_) {
+        if (minute != 1 || name == "b" || GetParam()) {
+          ASSERT_TRUE(archive->files.append_records({&record, 1}));
+        }
+      }
+      sizes.push_back(fs::file_size(path));
+    }
+    for (const auto& [name, archive] : archives_) fs::remove(archive->files.get_activity_path(file_name));
+    std::fstream(path).seekp(static_cast<std::streamoff>(sizes[0])) << std::string(sizes[1] - sizes[0], '\0');
+    for (const char* name : {"a", "b", "c"}) start_archive(name);
+    archives_.at("b")->copier.value().repair_file(config_, file_name);
+    run_for(10s);
+    for (const char* name : {"a", "b", "c"}) EXPECT_EQ(has_reader_error(name), !GetParam()) << name;
+  }
+}
+
 TEST_F(FileCopierTest, AStaleCopyCompletesNoNewDiskBeforeOrAfterADamagedOne) {
   for (const auto& [damaged, stale] : {std::pair{"b", "c"}, {"c", "b"}}) {
     fs::remove_all(directory_);
