@@ -21,6 +21,20 @@ with other work, the first one more so.
 A model-run test found that a hosted subscriber's records need care. It blamed a stalled edge on the holder's host, and
 the early release hid a publisher's restart of under 1.3 s, because the next epoch was released before the signal timed out.
 
+## Records from acknowledgements
+
+The first version passed the sender's loss counters to the subscriber's reporter, as for any output. A model-run test showed the result: a cut
+of 1.27 s became 0.31 s, a second late, and was the holder's. Nothing covered the time between two connections.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Releases precede their slots by 0.9 s, and a loss is known only after its slot | Delaying every event of the reporter until its outcome is known: the signal's events then need reordering too | The reporter keeps its early clock and states the lead. A loss carries its slots, and its span is dated back |
+| A lost acknowledgement looks like a lost packet | Counting both as a gap | Only a loss report is evidence. Packets stay in the buffer until one can have arrived |
+| A stalled edge finds acknowledgements overdue that wait in its socket | A longer timeout after a stall | Overdue is measured up to the time to which the socket has been read |
+| A dead edge sends no final report | Continuing the series at the other edge, which needs its index and totals there | Each record names its receiver, and the gateway ends the silence at that receiver's next keyframe |
+
+Any client could claim to be an SRT connection, so that claim names nobody: the network is the cause only if the gateways have missed the edge.
+
 ## How an edge learns a passphrase
 
 | Option | Verdict |

@@ -40,9 +40,17 @@ def read_srt_status(network, edge):
     return json.loads(network.fetch_admin_page(edge, "/status"))["srt"]
 
 
-def read_client_totals(network, client):
+def read_report(network, client="holder"):
     report = run_feedrelay("report", "--config", network.config_path, "--client", client, "--format", "json")
-    return next(iter(json.loads(report.stdout)["clients"]), None)
+    return json.loads(report.stdout)
+
+
+def read_gaps(network, client="holder"):
+    return read_report(network, client)["gaps"]
+
+
+def read_client_totals(network, client):
+    return next(iter(read_report(network, client)["clients"]), None)
 
 
 def start_publisher(network, name="publisher"):

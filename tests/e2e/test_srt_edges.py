@@ -33,6 +33,8 @@ from srt_network import (
     get_edge,
     grant_urls,
     read_client_totals,
+    read_gaps,
+    read_report,
     read_srt_status,
     start_decoder,
     start_publisher,
@@ -203,8 +205,10 @@ def test_a_revocation_and_a_draining_edge_disconnect_only_their_callers(network,
         assert time.monotonic() - stop_time > 3
     find_run(kept.datagrams, sent.datagrams)
     totals = read_client_totals(network, "kept")
-    assert (totals["gap_packets"], totals["gap_seconds"]) == (0, 0)
-    assert read_client_totals(network, "stalled")["gap_packets"] > 0
+    assert totals["gap_packets"] == 0
+    assert abs(totals["released_packets"] - len(kept.datagrams)) <= 30
+    assert [gap["reason"] for gap in read_gaps(network, "kept")] in ([], ["edge_draining"])
+    assert read_client_totals(network, "stalled")["gap_seconds_by_cause"]["unknown"] > 4
 
 
 def test_records_blame_the_venue_for_a_short_restart_and_never_the_holder_for_a_stalled_edge(network, clip):
@@ -213,10 +217,6 @@ def test_records_blame_the_venue_for_a_short_restart_and_never_the_holder_for_a_
     url = grant_urls(network, "holder")[0]
     edge = get_edge(url)
 
-    def read_gaps():
-        options = ["--config", network.config_path, "--client", "holder", "--format", "json"]
-        return json.loads(run_feedrelay("report", *options).stdout)["gaps"]
-
     with play_clip(network, clip), UdpRecorder() as received:
         start_decoder(network, "decoder", "ffmpeg", url, received.port)
         wait_for_datagrams([received], 100)
@@ -224,14 +224,62 @@ def test_records_blame_the_venue_for_a_short_restart_and_never_the_holder_for_a_
         network.stop_process("publisher", signal.SIGKILL)
         time.sleep(0.8)
         network.start_process("publisher", *command)
-        wait_until(lambda: "venue" in [gap["cause"] for gap in read_gaps()], "the restart is recorded")
+        wait_until(lambda: "venue" in [gap["cause"] for gap in read_gaps(network)], "the restart is recorded")
         wait_for_datagrams([received], 300)
         network.processes[edge].send_signal(signal.SIGSTOP)
         time.sleep(2)
         network.processes[edge].send_signal(signal.SIGCONT)
-        wait_until(lambda: any(gap["packets"] > 50 for gap in read_gaps()), "the stall is recorded")
+        wait_until(lambda: any(gap["packets"] > 50 for gap in read_gaps(network)), "the stall is recorded")
         wait_for_datagrams([received], 300)
-    assert not {gap["cause"] for gap in read_gaps()} & {"host", "output", "last_mile"}
+    assert not {gap["cause"] for gap in read_gaps(network)} & {"host", "output", "last_mile"}
+
+
+def list_pauses(recorder):
+    """The start and duration of each interruption of the decoder's output."""
+    times = [earliest for earliest, _ in recorder.times]
+    return [(start, end - start) for start, end in zip(times, times[1:]) if end - start > 0.5]
+
+
+def test_records_have_the_decoders_gaps_through_cuts_and_a_change_of_edge(network, clip):
+    enable_srt(network)
+    network.start_nodes()
+    url, backup_url = grant_urls(network, "holder")
+
+    class OneWayLink(ImpairedLink):
+        drops_data = drops_feedback = False
+
+        def is_forwarded(self, datagram):
+            is_feedback = datagram[:2] in (b"\x80\x02", b"\x80\x03")
+            return not (self.drops_feedback if is_feedback else self.drops_data)
+
+    with play_clip(network, clip), UdpRecorder() as received, OneWayLink(get_address(url)) as link:
+        decoder = start_decoder(network, "decoder", "ffmpeg", link.redirect_url(url), received.port)
+        wait_for_datagrams([received], 100)
+        for direction in ["drops_feedback", "drops_data"]:
+            setattr(link, direction, True)
+            time.sleep(2)
+            setattr(link, direction, False)
+            wait_for_datagrams([received], 300)
+        network.stop_process(get_edge(url))
+        decoder.wait(timeout=3)
+        start_decoder(network, "decoder", "ffmpeg", backup_url, received.port)
+        wait_until(lambda: len(list_pauses(received)) == 2, "the decoder has resumed")
+        wait_until(lambda: not any(gap["ongoing"] for gap in read_gaps(network)), "the gaps have ended")
+        report = read_report(network)
+
+    assert [(gap["cause"], gap["reason"]) for gap in report["gaps"]] == [
+        ("unknown", None),
+        ("network", "edge_draining"),
+    ]
+    for gap, (start, duration) in zip(report["gaps"], list_pauses(received)):
+        assert datetime.fromisoformat(gap["start"]).timestamp() == pytest.approx(start, abs=0.3)
+        assert gap["seconds"] == pytest.approx(duration, abs=0.3)
+    assert [period["seconds"] for period in report["unknown_periods"]] == [pytest.approx(1.25, abs=0.3)]
+
+
+def read_listener_problems(network):
+    view = json.loads(network.fetch_admin_page("gateway-west", "/network"))
+    return view["state"], [problem["detail"] for problem in view["problems"] if "listener" in problem["detail"]]
 
 
 def read_output_states(network, edge):
@@ -265,9 +313,14 @@ def test_the_network_calls_listeners_and_the_other_edge_takes_over(network, clip
         network.stop_process("first", signal.SIGKILL)
         decoder = start_decoder(network, "first", "ffmpeg", urls[0], resumed.port)
         wait_for_datagrams([resumed], 100)
+        network.stop_process("second", signal.SIGKILL)
+        expected = ("affected", ["this listener of feed-0 is not connected: no answer"])
+        wait_until(lambda: read_listener_problems(network) == expected, "the status names the second listener")
         run_feedrelay("revoke", "--config", network.config_path, "holder")
         decoder.wait(timeout=4)
         wait_until(lambda: not read_output_states(network, other_edge), "the edge has stopped calling")
+        expected = ["this listener of feed-0 is not connected: no valid SRT grant covers the feed"] * 2
+        wait_until(lambda: read_listener_problems(network)[1] == expected, "the status names the lack of a grant")
 
     assert "listener-secret" not in network.read_log(other_edge)
     for recorder in [first, second, resumed]:

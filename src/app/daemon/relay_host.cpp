@@ -197,7 +197,10 @@ NodeSummary RelayHost::create_summary() {
   for (std::string& problem : find_own_problems(read_monotonic_clock(), sample)) problems.push_back(std::move(problem));
   NodeConfig node = setup_.node;
   node.is_draining = is_stopping_ || is_draining_by_config_;
-  return summarize_node(node, sample, problems, hooks_.get_save_lags ? hooks_.get_save_lags() : SaveLags{});
+  NodeSummary summary =
+      summarize_node(node, sample, problems, hooks_.get_save_lags ? hooks_.get_save_lags() : SaveLags{});
+  if (srt_) summary.outputs = srt_->get_status().unconnected_outputs;
+  return summary;
 }
 
 void RelayHost::reload_config() {

@@ -65,9 +65,14 @@ void SrtService::close_sessions() {
     workers_.post(index, [this, index](Instant now) { shards_[index]->server.close_sessions(now); });
 }
 
-void SrtService::write_status(StatusReport& report) const {
+SrtServerStatus SrtService::get_status() const {
   SrtServerStatus status;
   for (const auto& shard : shards_) status.merge_status(*shard->sampler.get_latest());
+  return status;
+}
+
+void SrtService::write_status(StatusReport& report) const {
+  const SrtServerStatus status = get_status();
   const StatusSection section = report.get_root().add_section("srt");
   section.add_gauge("callers", "Connected SRT callers.", static_cast<double>(status.caller_count));
   section.add_counter("accepted_calls", "SRT calls that were accepted.", status.accepted_calls);

@@ -27,6 +27,7 @@ class SrtService {
   // The rest are callable from any thread.
   void set_config(const std::shared_ptr<const NetworkConfig>& config);
   void close_sessions();
+  SrtServerStatus get_status() const;
   void write_status(StatusReport& report) const;
 
  private:

@@ -83,6 +83,8 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     // The outage of its edges may be among the records that have yet to arrive.
     if (!is_current && finding->outcome == Outcome::kLastMile && record->reason.empty()) finding = {Outcome::kUnknown};
     const bool is_unreported = attribution.is_unreported(*record);
+    if (record->receiver_id != 0 && !is_unreported)
+      view.srt_receivers.emplace(record->series.client, record->subject, record->receiver_id);
     // A feed whose region is in contact cannot reach one that is not. Nothing shows that of any other feed.
     const bool is_unknown = attribution.is_region_down(record->region) && view.unknown_feeds.contains(record->subject);
     if (finding->outcome == Outcome::kOffAir && !is_unknown)

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "operations/monitoring/status_report.h"
@@ -48,6 +49,7 @@ struct DeliveryView {
   std::map<std::string, WallTime> publisher_times;  // By feed: when a publisher was last heard, within a day.
   std::set<std::string> lost_standby_feeds;         // Off air, unless a standby that is not heard has input.
   std::set<std::string> unconfigured_feeds;         // The network has them, and this gateway's configuration does not.
+  std::set<std::tuple<std::string, std::string, uint32_t>> srt_receivers;  // Connected: client, feed and receiver_id.
 };
 
 DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& ledger, WallTime now, bool is_current);

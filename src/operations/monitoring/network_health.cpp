@@ -36,6 +36,7 @@ class Assessment {
       }
     }
     add_outages();
+    add_outputs(false);
     add_uncertainties();
     if (!delivery.is_current)
       add_risk(true, "delivery", "this gateway has not received the current records of every region");
@@ -47,6 +48,7 @@ class Assessment {
                           [](const json& problem) { return problem.at("severity") != "warning"; });
     has_risk_ = !problems_.empty();
     add_awaited_feeds();
+    add_outputs(true);
   }
 
   json create_view() const {
@@ -57,7 +59,7 @@ class Assessment {
     if (!delivery_.is_current ||
         std::any_of(view_.at("feeds").begin(), view_.at("feeds").end(), is_awaited_and_unknown))
       state = "unknown";
-    if (!delivery_.outages.empty()) state = "affected";
+    if (!affected_clients_.empty() || !delivery_.outages.empty()) state = "affected";
     return {{"state", state}, {"affected_clients", affected_clients_.size()}, {"problems", problems_}};
   }
 
@@ -100,6 +102,22 @@ class Assessment {
                                   heard_time.is_null() ? "in the last day" : "since " + heard_time.get<std::string>(),
                                   feed.at("waiting_subscriptions").get<uint64_t>())},
            {"clients", clients->second}});
+    }
+  }
+
+  // While its feed is off air, a listener lacks nothing.
+  void add_outputs(bool is_off_air) {
+    for (const json& output : view_.at("unconnected_outputs")) {
+      const auto event = delivery_.feed_events.find(output.at("feed"));
+      if (is_off_air != (event != delivery_.feed_events.end() && event->second == EventKind::kOffAir)) continue;
+      const bool has_grant = output.at("has_grant");
+      const std::string reason = has_grant ? output.at("reason") : "no valid SRT grant covers the feed";
+      add_risk(has_grant, output.at("address"),
+               fmt::format("this listener of {} is not connected{}{}", output.at("feed").get<std::string>(),
+                           reason.empty() ? "" : ": ", reason));
+      problems_.back()["clients"] = json::array({output.at("client")});
+      if (is_off_air) problems_.back()["severity"] = "notice";
+      if (has_grant && !is_off_air) affected_clients_.insert(output.at("client"));
     }
   }
 

@@ -178,6 +178,30 @@ json create_feeds(const NetworkConfig& config, const NodeSummaries& summaries, c
   return views;
 }
 
+// Both edges of a grant name the listener, and one may not hear that the other is connected.
+json create_unconnected_outputs(const NodeSummaries& summaries, const DeliveryView& delivery) {
+  std::map<decltype(delivery.srt_receivers)::key_type, const UnconnectedOutput*> outputs;
+  const auto get_detail_level = [](const UnconnectedOutput& output) {
+    return std::pair(output.has_grant, !output.reason.empty());
+  };
+  for (const auto& [name, summary] : summaries) {
+    for (const UnconnectedOutput& output : summary.outputs) {
+      const UnconnectedOutput*& known = outputs[{output.client, output.feed, output.receiver_id}];
+      if (known == nullptr || get_detail_level(output) > get_detail_level(*known)) known = &output;
+    }
+  }
+  json views = json::array();
+  for (const auto& [receiver, output] : outputs) {
+    if (delivery.srt_receivers.contains(receiver)) continue;
+    views.push_back({{"client", output->client},
+                     {"feed", output->feed},
+                     {"address", output->address},
+                     {"has_grant", output->has_grant},
+                     {"reason", output->reason}});
+  }
+  return views;
+}
+
 }  // namespace
 
 json create_network_view(const NetworkConfig& config, const NodeSummaries& summaries, const DeliveryView& delivery) {
@@ -187,6 +211,7 @@ json create_network_view(const NetworkConfig& config, const NodeSummaries& summa
   json view{{"delay_seconds", create_duration_value(config.delay)},
             {"regions", create_regions(config, summaries, delivery, requests)},
             {"requests", requests},
+            {"unconnected_outputs", create_unconnected_outputs(summaries, delivery)},
             {"paths", create_path_views(config, summaries, Role::kGateway)},
             {"venue_links", create_path_views(config, summaries, Role::kIngest)},
             {"feeds", create_feeds(config, summaries, delivery)},

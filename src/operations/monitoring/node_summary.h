@@ -10,6 +10,7 @@
 #include "core/base/units.h"
 #include "core/config/network_config.h"
 #include "operations/monitoring/node_monitor.h"
+#include "roles/protocol/unconnected_output.h"
 #include "transport/link/link_status.h"
 
 namespace feedrelay {
@@ -98,13 +99,14 @@ struct NodeSummary {
   std::optional<LoadSummary> load;
   std::vector<LinkSummary> links;
   std::vector<FeedSummary> feeds;
-  std::vector<WaitingRequests> requests;  // Gateways only. Each fits a datagram.
-  std::vector<PeerVersion> versions;      // Its own, its clients' and those of refused peers. Sent only on request.
-  Duration age{};                         // Since its arrival at this node. Not on the wire.
+  std::vector<WaitingRequests> requests;   // Gateways only. Each fits a datagram.
+  std::vector<PeerVersion> versions;       // Its own, its clients' and those of refused peers. Sent only on request.
+  std::vector<UnconnectedOutput> outputs;  // Edges only.
+  Duration age{};                          // Since its arrival at this node. Not on the wire.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(load, links, feeds, requests, versions);
+    visit(load, links, feeds, requests, versions, outputs);
   }
 };
 

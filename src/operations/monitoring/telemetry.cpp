@@ -73,6 +73,8 @@ std::vector<SummaryPart> split_summary(const std::string& node, const NodeSummar
   for (const FeedSummary& feed : summary.feeds) reserve_bytes(get_encoded_size(feed)).feeds.push_back(feed);
   for (const WaitingRequests& requests : summary.requests)
     reserve_bytes(get_encoded_size(requests)).requests.push_back(requests);
+  for (const UnconnectedOutput& output : summary.outputs)
+    reserve_bytes(get_encoded_size(output)).outputs.push_back(output);
   for (const PeerVersion& version : summary.versions) {
     if (includes_versions) reserve_bytes(get_encoded_size(version)).versions.push_back(version);
   }
@@ -163,6 +165,7 @@ NodeSummaries Telemetry::get_summaries(Instant now) const {
       summary.links.insert(summary.links.end(), part.summary.links.begin(), part.summary.links.end());
       summary.feeds.insert(summary.feeds.end(), part.summary.feeds.begin(), part.summary.feeds.end());
       summary.requests.insert(summary.requests.end(), part.summary.requests.begin(), part.summary.requests.end());
+      summary.outputs.insert(summary.outputs.end(), part.summary.outputs.begin(), part.summary.outputs.end());
       summary.versions.insert(summary.versions.end(), part.summary.versions.begin(), part.summary.versions.end());
     }
     summaries.emplace(name, std::move(summary));

@@ -14,6 +14,13 @@ constexpr Duration kSpanLatency = 4s;
 // A shorter break is a restart of the publisher.
 constexpr Duration kMaxRestartTime = 4s;
 
+// The edge reports for an SRT receiver, so a lack of reports is no evidence against its holder.
+Finding find_disconnection_cause(const Record& record, const Finding& finding) {
+  const Record* span = record.state == DeliveryState::kDisconnected ? &record : nullptr;
+  if (span != nullptr && record.reason == kClosedByListenerReason) return {Outcome::kOutput, nullptr, span, true};
+  return {finding.event != nullptr ? finding.outcome : Outcome::kUnknown, finding.event, span, true};
+}
+
 }  // namespace
 
 bool Attribution::is_unreported(const Record& record) const {
@@ -37,16 +44,25 @@ void Attribution::add_intervals(const Record& record, Outcome reported, WallTime
   if (record.is_legacy) {
     legacy_causes_.add_intervals(record, reported, start, end, has_missed_packets, timeline);
   } else {
+    const size_t first_index = timeline.size();
     causes_.add_intervals(record, reported, start, end, timeline);
+    if (record.receiver_id == 0 || reported != Outcome::kUnreported) return;
+    for (Interval& interval : std::span(timeline).subspan(first_index)) {
+      if (interval.finding.outcome > Outcome::kVenue)
+        interval.finding = find_disconnection_cause(record, interval.finding);
+    }
   }
 }
 
 // A dead subscriber and a cut-off one both send nothing. Their holder lacks the feed in either case, until it has
-// another subscription or the match ends. Afterwards it is unknown whether anything is owed.
+// another subscription or the match ends. Afterwards it is unknown whether anything is owed. That is also so of an SRT
+// receiver that has not reconnected in the usual time, until it does.
 void Attribution::add_last_silence(const Record& record, WallTime end, std::vector<Interval>& timeline) const {
   const WallTime lapse_time = find_lapse_time(record);
+  const bool has_returned = record.status == RecordStatus::kAbandoned && record.silence < kMaxSilence;
+  const Duration max_gap = record.receiver_id == 0 || has_returned ? kMaxSilence : kReconnectionTime;
   const WallTime gap_end =
-      std::min({end, lapse_time, record.get_end() + record.uncovered_silence.value_or(kMaxSilence)});
+      std::min({end, lapse_time, record.get_end() + std::min(max_gap, record.uncovered_silence.value_or(max_gap))});
   if (gap_end > record.get_end())
     add_intervals(record, Outcome::kUnreported, record.get_end(), gap_end, false, timeline);
   if (record.is_legacy || end <= gap_end) return;
@@ -54,7 +70,7 @@ void Attribution::add_last_silence(const Record& record, WallTime end, std::vect
   causes_.add_intervals(record, Outcome::kUnreported, gap_end, end, intervals);
   for (Interval& interval : intervals) {
     if (!is_gap(interval.finding.outcome)) continue;
-    interval.finding = {Outcome::kIndeterminate};
+    interval.finding = {.outcome = Outcome::kIndeterminate, .is_disconnection = record.receiver_id != 0};
     timeline.push_back(interval);
   }
 }
@@ -64,7 +80,7 @@ std::optional<Finding> Attribution::find_current(const Record& record) const {
   std::vector<Interval> timeline;
   if (is_unreported(record)) {
     add_last_silence(record, now, timeline);
-    if (now <= record.get_end()) return Finding{Outcome::kUnreported};
+    if (now <= record.get_end()) return Finding{record.receiver_id == 0 ? Outcome::kUnreported : Outcome::kOnAir};
     return !timeline.empty() && timeline.back().end == now ? std::optional(timeline.back().finding) : std::nullopt;
   }
   const Outcome reported = get_reported_outcome(record.state);

@@ -7,6 +7,9 @@
 
 namespace feedrelay {
 
+// An SRT receiver notices a dead connection after 5 s, and then needs a new one and a keyframe.
+inline constexpr Duration kReconnectionTime = 5s + kRecoveryTime;
+
 class Attribution {
  public:
   // `events` are as for EventIndex.

@@ -9,6 +9,9 @@ namespace {
 
 std::string describe_unknown_cause(const Record& span) {
   switch (span.state) {
+    case DeliveryState::kReceiverLink:
+      return fmt::format("the SRT receiver lacks packets from {}: it has failed, or the link has, at an unknown end",
+                         span.node);
     case DeliveryState::kLastMile:
       return fmt::format("the link between {} and the subscriber failed, at an unknown end", span.node);
     case DeliveryState::kVenue:
@@ -54,9 +57,9 @@ std::string_view get_outcome_name(Outcome outcome) {
 }
 
 Outcome get_reported_outcome(DeliveryState state) {
-  constexpr std::array kOutcomes{Outcome::kStarting, Outcome::kOnAir,    Outcome::kVenue,
-                                 Outcome::kNetwork,  Outcome::kLastMile, Outcome::kHost,
-                                 Outcome::kOutput,   Outcome::kVenue,    Outcome::kUnknown};
+  constexpr std::array kOutcomes{Outcome::kStarting, Outcome::kOnAir,   Outcome::kVenue,         Outcome::kNetwork,
+                                 Outcome::kLastMile, Outcome::kHost,    Outcome::kOutput,        Outcome::kVenue,
+                                 Outcome::kUnknown,  Outcome::kUnknown, Outcome::kIndeterminate, Outcome::kStarting};
   return kOutcomes.at(static_cast<size_t>(state));
 }
 
@@ -76,6 +79,10 @@ std::string Finding::describe() const {
   std::string text = kDescriptions.at(static_cast<size_t>(outcome));
   if (event != nullptr) {
     text = describe_event(*event);
+  } else if (is_disconnection) {
+    text = "the SRT receiver is not connected";
+  } else if (span != nullptr && span->state == DeliveryState::kUnconfirmed) {
+    text = "the SRT receiver's acknowledgements were lost, and it has reported no loss";
   } else if (outcome == Outcome::kUnknown && span != nullptr) {
     text = describe_unknown_cause(*span);
   } else if (outcome == Outcome::kNetwork && !reason.empty()) {

@@ -36,8 +36,9 @@ Outcome get_reported_outcome(DeliveryState state);
 
 struct Finding {
   Outcome outcome = Outcome::kStarting;
-  const Event* event = nullptr;  // That explains it, if any.
-  const Record* span = nullptr;  // Set if the finding rests on this span's own state and reason.
+  const Event* event = nullptr;   // That explains it, if any.
+  const Record* span = nullptr;   // Set if the finding rests on this span's own state and reason.
+  bool is_disconnection = false;  // The time follows an SRT connection.
 
   bool operator==(const Finding&) const = default;
   std::string_view get_reason() const { return span != nullptr ? span->reason : std::string_view{}; }

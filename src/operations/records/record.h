@@ -112,7 +112,8 @@ struct Record {
   std::optional<Duration> uncovered_silence{};
   // An edge has reported a shortage in a kNetwork span, or the links to two edges have failed in a kLastMile span.
   bool is_confirmed = false;
-  bool is_legacy = false;  // Stored by a release that did not have the fields from `start_anchor` on.
+  bool is_legacy = false;    // Stored by a release that did not have the fields from `start_anchor` on.
+  uint32_t receiver_id = 0;  // Not 0 for an SRT connection, and equal for those of one receiver.
 
   RecordKey get_key() const { return {series, index}; }
   WallTime get_end() const { return start + duration; }
@@ -126,7 +127,7 @@ struct Record {
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
     return status <= RecordStatus::kFinal && event <= EventKind::kRecordsRetained &&
-           state <= DeliveryState::kKeyframeWait && is_event() == series.client.empty() &&
+           state <= DeliveryState::kDisconnected && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
            0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence &&
@@ -153,7 +154,7 @@ struct Record {
   }
   template <class Visitor>
   void visit_evidence_fields(Visitor& visit) {
-    visit(start_anchor, end_anchor, reason, uncovered_silence, is_confirmed, is_legacy);
+    visit(start_anchor, end_anchor, reason, uncovered_silence, is_confirmed, is_legacy, receiver_id);
   }
 
  private:

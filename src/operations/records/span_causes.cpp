@@ -78,7 +78,8 @@ void SpanCauses::add_intervals(const Record& record, Outcome reported, WallTime 
     const auto span = feed.find_phases(start, end, start_anchor, is_own_time ? record.end_anchor : std::nullopt);
     for (const Phase& phase : span.phases) add_phase(record, reported, start, phase, span.slot_offset, timeline);
   } else {
-    timeline.push_back({start, end, {reported}, &record});
+    timeline.push_back(
+        {start, end, {reported, nullptr, reported == Outcome::kIndeterminate ? &record : nullptr}, &record});
   }
   if (reported == Outcome::kUnreported) return;
   const auto measure_air_time = [](const Interval& interval, WallTime first_slot) {

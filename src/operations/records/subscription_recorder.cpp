@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "operations/records/attribution.h"
 #include "operations/records/split_requests.h"
 
 namespace feedrelay {
@@ -19,6 +20,11 @@ constexpr Duration kMaxAge = 10 * 365 * 24h;
 // A subscriber whose host still reports another subscription of the feed is dead or frozen, and not cut off. After this
 // silence it counts as ended.
 constexpr Duration kDuplicateTimeout = 8s;
+
+// A client, a feed and Record::receiver_id.
+using Receiver = std::tuple<std::string_view, std::string_view, uint32_t>;
+
+Receiver get_receiver(const Record& record) { return {record.series.client, record.subject, record.receiver_id}; }
 
 Record change_status(Record record, RecordStatus status) {
   record.status = status;
@@ -42,7 +48,7 @@ bool is_valid_report(const DeliveryReport& report) {
   return !report.spans.empty() && report.age <= kMaxAge &&
          std::ranges::all_of(report.spans, [&](const DeliverySpan& span) {
            return 0s <= span.start && span.start <= span.end && span.end <= report.age &&
-                  span.state <= DeliveryState::kKeyframeWait && is_valid_reason(span.reason) &&
+                  span.state <= DeliveryState::kDisconnected && is_valid_reason(span.reason) &&
                   (span.edge.empty() || validate_name(span.edge));
          });
 }
@@ -146,7 +152,8 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
   // Subscribers' clocks may be wrong, so they report only durations.
-  WallTime acceptance_time = time.wall_time - forwarded.wait - report.age;
+  WallTime acceptance_time =
+      time.wall_time - forwarded.wait - report.age + std::clamp<Duration>(report.release_lead.value_or(0s), 0s, delay);
   // A later process may send a final report, and has only its wall clock for the time between the two.
   for (const DeliverySpan& span : report.spans) {
     const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
@@ -165,7 +172,9 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
 
   const bool is_renewed =
       subscription.record != nullptr && subscription.record->certificate != forwarded.certificate && !report.is_final;
-  const RecordStatus last_status = report.is_final ? RecordStatus::kFinal : RecordStatus::kOpen;
+  const RecordStatus last_status = report.spans.back().state == DeliveryState::kDisconnected ? RecordStatus::kSilent
+                                   : report.is_final                                         ? RecordStatus::kFinal
+                                                                                             : RecordStatus::kOpen;
   const Silence silence = report.is_interrupted ? find_silence(time.wall_time, series, report) : Silence{};
   for (const DeliverySpan& span : report.spans) {
     const RecordStatus status = span.index == report.spans.back().index ? last_status : RecordStatus::kClosed;
@@ -182,10 +191,11 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
                   .released_packets = span.released_packets,
                   .released_bytes = span.released_bytes,
                   .gap_packets = span.gap_packets,
-                  .certificate = status == RecordStatus::kOpen ? forwarded.certificate : std::nullopt,
+                  .certificate = status <= RecordStatus::kSilent ? forwarded.certificate : std::nullopt,
                   .start_anchor = span.start_anchor,
                   .end_anchor = span.end_anchor,
-                  .reason = span.reason};
+                  .reason = span.reason,
+                  .receiver_id = report.release_lead ? report.host_id : 0};
     record.is_confirmed = is_confirmed(time, delay, edge, span, record);
     if (status == RecordStatus::kFinal && report.is_interrupted) {
       const auto get_offset = [&](WallTime end) {
@@ -266,6 +276,7 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   }
   rejected_clients_.clear();
   if (silent_records.empty()) return;
+  review_reconnections(silent_records);
   review_duplicates(time, silent_records);
   std::erase_if(silent_records, [](const Record* record) { return record->status != RecordStatus::kSilent; });
   if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
@@ -298,6 +309,7 @@ void SubscriptionRecorder::abandon_rejected(const ClockReading& time, const Subs
       *subscription.rejection_time - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
     abandoned.silence =
         std::clamp<Duration>(time.to_wall_time(*subscription.rejection_time) - record.get_end(), 0s, kMaxSilence);
+    if (record.receiver_id != 0) abandoned.uncovered_silence = record.uncovered_silence.value_or(kReconnectionTime);
   }
   ledger_.merge(abandoned);
 }
@@ -315,18 +327,51 @@ void SubscriptionRecorder::review_overdue(const ClockReading& time, const Networ
   }
 }
 
+// The next connection of an SRT receiver ends the silence of its last one when the wait for a keyframe is over. Removes
+// the records that have such a successor from `silent_records`.
+void SubscriptionRecorder::review_reconnections(std::vector<const Record*>& silent_records) {
+  // By the start of their first records.
+  std::map<Receiver, std::multimap<WallTime, std::pair<const Record*, Subscription*>>> successors;
+  for (const Record* record : silent_records) {
+    if (record->receiver_id != 0) successors.try_emplace(get_receiver(*record));
+  }
+  if (successors.empty()) return;
+  for (auto& [series, subscription] : subscriptions_) {
+    const Record* first = subscription.is_replacement ? nullptr : ledger_.find_record({series, 0});
+    const auto entry = first != nullptr ? successors.find(get_receiver(*first)) : successors.end();
+    if (entry != successors.end()) entry->second.emplace(first->start, std::pair(first, &subscription));
+  }
+  std::vector<Record> ended_records;
+  std::ranges::sort(silent_records, {}, &Record::get_end);
+  std::erase_if(silent_records, [&](const Record* record) {
+    if (record->receiver_id == 0) return false;
+    auto& candidates = successors.at(get_receiver(*record));
+    const auto successor = candidates.upper_bound(record->get_end());
+    if (successor == candidates.end()) return false;
+    const auto [first, subscription] = candidates.extract(successor).mapped();
+    if (first->status == RecordStatus::kOpen) return true;
+    subscription->is_replacement = true;
+    ended_records.push_back(change_status(*record, RecordStatus::kAbandoned));
+    ended_records.back().silence = std::min(first->get_end() - record->get_end(), kMaxSilence);
+    return true;
+  });
+  for (const Record& record : ended_records) ledger_.merge(record);
+}
+
 // A subscriber that is killed and restarted returns as a new subscription, which ends the silence of one old one.
 void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const Record*>& silent_records) {
   const WallTime first_end = (*std::ranges::min_element(silent_records, {}, &Record::get_end))->get_end();
   std::multimap<std::pair<std::string, std::string>, Subscription*> newcomers;  // By client and feed.
   for (auto& [series, subscription] : subscriptions_) {
-    if (subscription.acceptance_time > first_end && subscription.record != nullptr && !subscription.is_replacement)
+    if (subscription.acceptance_time > first_end && subscription.record != nullptr && !subscription.is_replacement &&
+        subscription.record->receiver_id == 0)
       newcomers.emplace(std::pair{series.client, subscription.record->subject}, &subscription);
   }
   for (const Record* record : silent_records) {
     const auto [first, last] = newcomers.equal_range({record->series.client, record->subject});
     const auto replacement = std::find_if(first, last, [&](const auto& entry) {
-      return entry.second->acceptance_time > record->get_end() && entry.second->record.get() != record;
+      return record->receiver_id == 0 && entry.second->acceptance_time > record->get_end() &&
+             entry.second->record.get() != record;
     });
     Duration silence = now - record->get_end();
     if (replacement != last) {
@@ -342,27 +387,28 @@ void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const 
   }
 }
 
-// While its holder has another subscription of the feed, a silent one may be one that the holder no longer needs.
+// While its holder has another subscription of the feed, a silent one may be one that the holder no longer needs. For
+// an SRT connection, only another one of the same receiver counts.
 void SubscriptionRecorder::review_duplicates(const ClockReading& time,
                                              const std::vector<const Record*>& silent_records) {
   struct Others {
     WallTime contact_start = WallTime::max();
     std::set<uint32_t> host_ids;
   };
-  std::map<std::pair<std::string_view, std::string_view>, Others> others;  // By client and feed.
-  for (const Record* record : silent_records) others.try_emplace({record->series.client, record->subject});
+  std::map<Receiver, Others> others;
+  for (const Record* record : silent_records) others.try_emplace(get_receiver(*record));
   for (const auto& [series, subscription] : subscriptions_) {
     const Record* record = subscription.record.get();
     if (record == nullptr || record->status != RecordStatus::kOpen || time.now - subscription.heard_time > kOverdueTime)
       continue;
-    const auto entry = others.find({series.client, record->subject});
+    const auto entry = others.find(get_receiver(*record));
     if (entry == others.end()) continue;
     entry->second.contact_start = std::min(entry->second.contact_start, subscription.contact_start);
     entry->second.host_ids.insert(subscription.host_id);
   }
   std::vector<Record> changed_records;
   for (const Record* record : silent_records) {
-    const Others& other = others.at({record->series.client, record->subject});
+    const Others& other = others.at(get_receiver(*record));
     if (other.host_ids.empty()) continue;
     const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
     const uint32_t host_id = subscriptions_.at(record->series).host_id;

@@ -85,6 +85,7 @@ class SubscriptionRecorder {
                                          const Record& record) const;
   void abandon_rejected(const ClockReading& time, const Subscription& subscription);
   void review_overdue(const ClockReading& time, const NetworkConfig& config, const Subscription& subscription);
+  void review_reconnections(std::vector<const Record*>& silent_records);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
   void review_duplicates(const ClockReading& time, const std::vector<const Record*>& silent_records);
 

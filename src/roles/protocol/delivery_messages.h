@@ -30,7 +30,14 @@ enum class DeliveryState : uint8_t {
   kOutput,
   kBetweenEpochs,  // No publisher was heard, and the subscriber knows of no packet that it has missed.
   kKeyframeWait,   // The packets arrive again after a gap, and the first release needs a keyframe.
+  // The rest is of SRT connections.
+  kReceiverLink,  // Packets were lost between the edge and the receiver, or their acknowledgements are overdue.
+  kUnconfirmed,   // The receiver has neither acknowledged the packets in time nor reported them as lost.
+  kDisconnected,  // The last span, of no length. The receiver has not chosen to leave, and may return.
 };
+
+// The reason of a kDisconnected span of an [[outputs]] listener that has closed its connection.
+inline constexpr std::string_view kClosedByListenerReason = "closed_by_listener";
 
 // An interval with one state and one edge. The spans of a subscription are consecutive.
 struct DeliverySpan {
@@ -67,10 +74,13 @@ struct DeliveryReport {
   std::vector<DeliverySpan> spans;  // The oldest unacknowledged ones, and last the current one.
   uint32_t host_id = 0;             // Equal in the processes of one host. Zero if unknown.
   bool is_interrupted = false;      // With `is_final`: its process died, and the holder did not end it.
+  // Set if an edge reports for an SRT receiver, which `host_id` then identifies. Each span is this much later than its
+  // times say, because the receiver gets the packets before their slots.
+  std::optional<Duration> release_lead{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(subscription_id, feed, age, is_final, spans, host_id, is_interrupted);
+    visit(subscription_id, feed, age, is_final, spans, host_id, is_interrupted, release_lead);
   }
 };
 

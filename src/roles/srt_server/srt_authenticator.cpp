@@ -53,15 +53,18 @@ std::vector<std::shared_ptr<const SrtGrant>> SrtAuthenticator::list_grants(const
 
 // The oldest valid grant, so that both edges keep choosing the same one when another is issued.
 SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin& login, const OutputConfig& output) {
-  if (edge_.get_revocations().list_srt_grants(login.holder).empty() && reported_holders_.insert(login.holder).second)
+  const bool has_any_grant = !edge_.get_revocations().list_srt_grants(login.holder).empty();
+  if (!has_any_grant && reported_holders_.insert(login.holder).second)
     spdlog::warn("the outputs of {0} wait for a grant; run `feedrelay grant --srt --name {0}`", login.holder);
   std::vector<std::shared_ptr<const SrtGrant>> grants = list_grants(login.holder);
+  if (grants.empty() && has_any_grant) return tl::unexpected(SrtRefusal{SrtRejection::kUnauthorized, "unknown_holder"});
   std::erase_if(grants, [&](const auto& grant) {
     const Identity& identity = grant->credentials.get_identity();
-    return !is_valid(time, identity) || identity.grant.not_before > time ||
-           !matches_feed(identity.grant.subscribe_feeds, login.feed);
+    return !is_valid(time, identity) || !matches_feed(identity.grant.subscribe_feeds, login.feed);
   });
-  if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, "forbidden"});
+  if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, std::string(kNoGrantReason)});
+  std::erase_if(grants, [&](const auto& grant) { return grant->credentials.get_identity().grant.not_before > time; });
+  if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, "grant_not_started"});
   SrtAuthentication result{
       *std::ranges::min_element(grants, {},
                                 [](const auto& grant) { return grant->credentials.get_identity().issue_time; }),

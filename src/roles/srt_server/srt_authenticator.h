@@ -21,6 +21,9 @@ struct SrtLogin {
   std::optional<SrtKeys> output_keys;
 };
 
+// No valid grant covers an output, now or later.
+inline constexpr std::string_view kNoGrantReason = "no_grant";
+
 struct SrtRefusal {
   SrtRejection code{};
   std::string reason;  // Machine-readable, in snake_case.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/base/random.h"
 #include "core/wire/block_cipher.h"
 
 namespace feedrelay {
@@ -23,7 +24,8 @@ SrtOutput::SrtOutput(OutputConfig config, const SrtOutputHost& host)
 
 SrtOutput::~SrtOutput() { host_.board.remove_member(key_, state_.member_id); }
 
-void SrtOutput::set_plan(Instant now, std::optional<SrtOutputPlan> plan) {
+void SrtOutput::set_plan(Instant now, std::optional<SrtOutputPlan> plan, bool lacks_grant) {
+  lacks_grant_ = lacks_grant;
   if (state_.stage == Stage::kAccepted && !plan) end_connection(now);
   if (state_.stage != Stage::kProposed) return;
   const bool has_same_grant = plan && plan_ && plan->authentication.grant == plan_->authentication.grant;
@@ -43,13 +45,13 @@ Instant SrtOutput::poll(Instant now) {
   if (!caller_) return std::min(state_time_, state_.stage == Stage::kProposed ? call_time_ : kNever);
   const Instant deadline = caller_->poll(now);
   if (const std::optional<SrtRejection> rejection = caller_->get_rejection()) {
-    if (std::exchange(logged_rejection_, rejection) != rejection) {
+    std::string reason = rejection == SrtRejection::kTimeout
+                             ? "no answer"
+                             : fmt::format("SRT rejection code {}", static_cast<uint32_t>(*rejection));
+    if (std::exchange(logged_rejection_, rejection) != rejection)
       spdlog::warn("the call of {} for {} fails, and is repeated: {}", config_.address.to_string(), config_.client,
-                   rejection == SrtRejection::kTimeout
-                       ? "no answer"
-                       : fmt::format("SRT rejection code {}", static_cast<uint32_t>(*rejection)));
-    }
-    end_connection(now);
+                   reason);
+    end_connection(now, std::move(reason));
   }
   return std::min(deadline, state_time_);
 }
@@ -67,7 +69,8 @@ std::optional<SrtConnectionTerms> SrtOutput::take_terms() {
   return terms;
 }
 
-void SrtOutput::end_connection(Instant now) {
+void SrtOutput::end_connection(Instant now, std::string reason) {
+  if (!reason.empty()) end_reason_ = std::move(reason);
   caller_.reset();
   socket_id_ = 0;
   is_redundant_ = false;
@@ -77,6 +80,16 @@ void SrtOutput::end_connection(Instant now) {
 
 std::string_view SrtOutput::get_state_name() const {
   return state_.stage == Stage::kProposed ? "standby" : state_.stage == Stage::kAccepted ? "calling" : "connected";
+}
+
+uint32_t SrtOutput::get_receiver_id() const {
+  return static_cast<uint32_t>(hash_text(config_.address.to_string() + " " + config_.stream_id)) | 1;
+}
+
+std::optional<UnconnectedOutput> SrtOutput::describe_fault() const {
+  if (state_.stage == Stage::kConfirmed || (plan_ ? is_other_edge_connected_ : !lacks_grant_)) return std::nullopt;
+  return UnconnectedOutput{config_.client,    config_.feed,      config_.address.to_string(),
+                           get_receiver_id(), plan_.has_value(), end_reason_};
 }
 
 void SrtOutput::set_stage(Stage stage) {
@@ -103,8 +116,10 @@ void SrtOutput::exchange_states(Instant now) {
   state_time_ = now + SrtGroupBoard::kStateInterval;
   ++state_.version;
   const Buffer& secret = plan_->authentication.grant->edge_secret;
+  is_other_edge_connected_ = false;
   for (const SrtGroupBoard::Member& other : host_.board.exchange_state(now, key_, secret, state_)) {
     if (!other.is_alive(now) || other.state.stage == Stage::kProposed) continue;
+    is_other_edge_connected_ |= other.state.stage == Stage::kConfirmed;
     call_time_ = std::max(call_time_, state_time_ + SrtGroupBoard::kStateInterval / 2);
     if (std::pair(other.state.stage, other.state.member_id) < std::pair(state_.stage, state_.member_id)) continue;
     if (state_.stage == Stage::kAccepted) end_connection(now);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/config/network_config.h"
+#include "roles/protocol/unconnected_output.h"
 #include "roles/srt_server/srt_authenticator.h"
 #include "roles/srt_server/srt_group_board.h"
 #include "transport/srt/srt_handshake.h"
@@ -31,14 +32,15 @@ class SrtOutput {
   ~SrtOutput();
 
   // Nullopt if this edge must not call. An open connection keeps its plan.
-  void set_plan(Instant now, std::optional<SrtOutputPlan> plan);
+  // `lacks_grant`: no edge calls.
+  void set_plan(Instant now, std::optional<SrtOutputPlan> plan, bool lacks_grant = false);
   // Returns the next deadline.
   Instant poll(Instant now);
   // `packet` is for get_socket_id.
   void receive(Instant now, const SrtPacket& packet);
   // Returns the terms once, when the listener has accepted. The connection then counts as open until end_connection.
   std::optional<SrtConnectionTerms> take_terms();
-  void end_connection(Instant now);
+  void end_connection(Instant now, std::string reason = {});
 
   const OutputConfig& get_config() const { return config_; }
   const std::optional<SrtOutputPlan>& get_plan() const { return plan_; }
@@ -48,6 +50,9 @@ class SrtOutput {
   bool is_redundant() const { return is_redundant_; }
   // "standby", "calling" or "connected".
   std::string_view get_state_name() const;
+  uint32_t get_receiver_id() const;
+  // Nullopt if an edge is connected, or if the listener is not this edge's concern.
+  std::optional<UnconnectedOutput> describe_fault() const;
 
  private:
   void set_stage(SrtMemberState::Stage stage);
@@ -64,7 +69,10 @@ class SrtOutput {
   Instant call_time_ = kNever;
   Instant state_time_ = kNever;
   std::optional<SrtRejection> logged_rejection_;
+  std::string end_reason_;  // Of the last call or connection.
   bool is_redundant_ = false;
+  bool is_other_edge_connected_ = false;
+  bool lacks_grant_ = false;
 };
 
 }  // namespace feedrelay

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/base/random.h"
 #include "core/wire/block_cipher.h"
 #include "transport/srt/srt_stream_id.h"
 
@@ -24,6 +25,12 @@ constexpr Duration kRefusalLogInterval = 1s;
 std::array<uint8_t, 16> get_host_prefix(SocketAddress address) {
   if (!address.is_ipv4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
   return address.ip;
+}
+
+// A caller's port changes with each connection.
+uint32_t get_receiver_id(const SocketAddress& address) {
+  const std::array<uint8_t, 16> prefix = get_host_prefix(address);
+  return static_cast<uint32_t>(hash_text(std::string(prefix.begin(), prefix.end()))) | 1;
 }
 
 tl::expected<SrtLogin, SrtRefusal> parse_login(const SrtHandshake& handshake) {
@@ -53,6 +60,7 @@ void SrtServerStatus::merge_status(const SrtServerStatus& other) {
   ignored_datagrams += other.ignored_datagrams;
   for (const auto& [reason, count] : other.refusals) refusals[reason] += count;
   outputs.insert(other.outputs.begin(), other.outputs.end());
+  std::ranges::copy(other.unconnected_outputs, std::back_inserter(unconnected_outputs));
   add_counters(other.sent);
 }
 
@@ -112,7 +120,7 @@ Instant SrtServer::poll(Instant now) {
 }
 
 void SrtServer::close_sessions(Instant now) {
-  for (const auto& session : sessions_) session->close(now, "edge_draining");
+  for (const auto& session : sessions_) session->close(now, "edge_draining", "edge_draining");
   is_stopping_ = true;
   update_outputs(now);
 }
@@ -127,6 +135,8 @@ SrtServerStatus SrtServer::get_status() const {
   }
   for (const auto& output : outputs_) {
     const OutputConfig& config = output->get_config();
+    if (std::optional<UnconnectedOutput> fault = output->describe_fault())
+      status.unconnected_outputs.push_back(std::move(*fault));
     if (output->get_plan())
       status.outputs[fmt::format("{} {} {}", config.client, config.feed, config.address.to_string())] =
           output->get_state_name();
@@ -171,6 +181,7 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
 
   SrtSessionOptions options{.request = request,
                             .feed = login.feed,
+                            .receiver_id = get_receiver_id(key.first),
                             .authentication = std::move(*result),
                             .latency = request.get_latency(),
                             .delay = config_->delay};
@@ -260,7 +271,7 @@ void SrtServer::record_end(Instant now, const SrtSession& session) {
   const uint32_t socket_id = socket_ids_.extract({request.route.remote, request.handshake.socket_id}).mapped();
   sessions_by_id_.erase(socket_id);
   for (const auto& output : outputs_) {
-    if (output->get_socket_id() == socket_id) output->end_connection(now);
+    if (output->get_socket_id() == socket_id) output->end_connection(now, session.get_close_reason());
   }
   const SrtSender* sender = session.is_admitted() ? session.get_sender() : nullptr;
   if (sender != nullptr) {

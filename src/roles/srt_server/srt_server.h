@@ -19,7 +19,8 @@ struct SrtServerStatus {
   uint64_t ignored_datagrams = 0;
   std::map<std::string, uint64_t> refusals;    // By reason.
   std::map<std::string, std::string> outputs;  // The state of each that this edge may call.
-  SrtSendCounters sent;                        // Of all callers so far.
+  std::vector<UnconnectedOutput> unconnected_outputs;
+  SrtSendCounters sent;  // Of all callers so far.
 
   void add_counters(const SrtSendCounters& counters);
   void merge_status(const SrtServerStatus& other);

@@ -36,7 +36,8 @@ void SrtServer::request_plans() {
     options_.login_service(
         login, [this, weak_output = std::weak_ptr(output)](Instant now, const SrtLoginResult& result) {
           if (const std::shared_ptr<SrtOutput> current = weak_output.lock())
-            current->set_plan(now, result ? create_plan(current->get_config(), *result) : std::nullopt);
+            current->set_plan(now, result ? create_plan(current->get_config(), *result) : std::nullopt,
+                              !result && result.error().reason == kNoGrantReason);
         });
   }
 }
@@ -81,11 +82,12 @@ void SrtServer::connect_output(Instant now, SrtOutput& output, SrtConnectionTerm
   const bool is_latency_covered = check_latency(config.address, config.client, terms.latency);
   if (!is_latency_covered || socket_ids_.contains(key) || find_session(output.get_socket_id()) != nullptr) {
     SrtSender(now, std::move(terms), caller_network_).close(now);
-    return output.end_connection(now);
+    return output.end_connection(now, is_latency_covered ? "" : "latency_too_high");
   }
   add_session(now, {.socket_id = output.get_socket_id(),
                     .request = {terms.route, {.socket_id = terms.peer_socket_id}},
                     .feed = config.feed,
+                    .receiver_id = output.get_receiver_id(),
                     .authentication = output.get_plan().value().authentication,
                     .latency = terms.latency,
                     .delay = config_->delay,

@@ -12,6 +12,8 @@ constexpr Duration kVerdictTimeout = 2500ms;
 constexpr Duration kOneWayDelayAllowance = 150ms;
 constexpr double kTypicalPayloadBytes = 1316;
 
+constexpr std::string_view kEdgeUnreachableReason = "edge_unreachable";
+
 const Route kEdgeRoute{.remote = make_local_address(0)};
 
 SrtRejection to_rejection(std::string_view reason) {
@@ -22,7 +24,7 @@ SrtRejection to_rejection(std::string_view reason) {
   if (is_any_of({Denial::kForbidden, Denial::kWrongRegion, Denial::kGrantNotStarted}) ||
       reason.starts_with("certificate_"))
     return SrtRejection::kForbidden;
-  if (is_any_of({Denial::kEdgeDraining, Denial::kEdgeIsolated}) || reason == "edge_unreachable")
+  if (is_any_of({Denial::kEdgeDraining, Denial::kEdgeIsolated}) || reason == kEdgeUnreachableReason)
     return SrtRejection::kDown;
   return SrtRejection::kOverload;
 }
@@ -38,8 +40,12 @@ Environment create_subscriber_environment(Instant now, const Environment& edge, 
 }
 
 // The network keeps at least half of the delay for its own repairs.
+Duration choose_release_lead(const SrtSessionOptions& options) {
+  return std::min(options.latency + kOneWayDelayAllowance, options.delay / 2);
+}
+
 SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
-  const Duration lead = std::min(options.latency + kOneWayDelayAllowance, options.delay / 2);
+  const Duration lead = choose_release_lead(options);
   return {.feed = options.feed,
           .release_granularity = get_srt_send_interval(options.latency),
           .pinned_edge = NodeContact{edge.credentials.get_identity().name, {kEdgeRoute.remote}},
@@ -55,6 +61,7 @@ Duration choose_min_srt_latency(Duration delay, DataRate bitrate, uint32_t flow_
 SrtSession::SrtSession(Instant now, SrtSessionOptions options, const Environment& edge, LocalQueue& edge_queue,
                        Network& network)
     : options_(std::move(options)),
+      release_lead_(choose_release_lead(options_)),
       network_(network),
       local_network_(options_.socket_id, edge_queue),
       subscriber_(create_subscriber_environment(now, edge, local_network_, options_),
@@ -83,10 +90,12 @@ void SrtSession::repeat_acceptance(Instant now) {
 
 void SrtSession::poll(Instant now) {
   if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_.poll(now);
-  if (!close_reason_.empty()) return close(now, close_reason_);
+  if (!close_reason_.empty())
+    return close(now, close_reason_, close_reason_ == kEdgeUnreachableReason ? kEdgeUnreachableReason : "");
   if (SrtGroupMember* member = options_.group_member.get()) {
     group_deadline_ = member->poll(now);
-    if (member->has_conflict()) return close(now, "another member of its group has chosen other sequence numbers");
+    if (member->has_conflict())
+      return close(now, "another member of its group has chosen other sequence numbers", "group_conflict");
     if (!sender_ && is_admitted_ && member->is_ready()) {
       accept_caller(now);
       group_deadline_ = member->poll(now);
@@ -97,14 +106,31 @@ void SrtSession::poll(Instant now) {
   if (sender_) {
     sender_->poll(now);
     if (const std::optional<SrtCloseReason> reason = sender_->get_close_reason())
-      return close(now, std::string(describe_close_reason(*reason)));
+      return close(now, std::string(describe_close_reason(*reason)), find_disconnect_reason(*reason));
   }
   update_deadline();
 }
 
-void SrtSession::close(Instant now, const std::string& reason) {
+std::string_view SrtSession::find_disconnect_reason(SrtCloseReason reason) const {
+  switch (reason) {
+    case SrtCloseReason::kClosedLocally:
+      return "";
+    case SrtCloseReason::kClosedByPeer:
+      return options_.call_terms ? kClosedByListenerReason : "";
+    case SrtCloseReason::kIdleTimeout:
+      return "receiver_silent";
+    case SrtCloseReason::kKeyUnconfirmed:
+      return "key_unconfirmed";
+    case SrtCloseReason::kTimestampWrap:
+      return "timestamp_wrap";
+  }
+  return "";
+}
+
+void SrtSession::close(Instant now, const std::string& reason, std::string_view disconnect_reason) {
   if (std::exchange(is_closed_, true)) return;
   close_reason_ = reason;
+  disconnect_reason_ = disconnect_reason;
   if (sender_) {
     sender_->close(now);
   } else {
@@ -154,10 +180,27 @@ void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packe
 OutputLosses SrtSession::get_output_losses() const {
   if (!sender_) return {};
   const SrtSendCounters& counters = sender_->get_counters();
-  return {.blocked_packets = counters.blocked_payloads + counters.unconfirmed_payloads,
-          .late_packets = counters.late_payloads + late_count_,
+  return {.late_packets = late_count_,
           .unwritten_packets = counters.unwritten_payloads,
           .unwritten_bytes = counters.unwritten_bytes};
+}
+
+std::vector<OutputFault> SrtSession::take_output_faults() {
+  using enum DeliveryState;
+  constexpr std::array kStates{kReceiverLink, kUnconfirmed, kReceiverLink, kOutput, kNetwork};  // By SrtLoss::Kind.
+  std::vector<OutputFault> faults;
+  for (const SrtLoss& loss : sender_ ? sender_->take_losses() : std::vector<SrtLoss>()) {
+    faults.push_back({kStates.at(static_cast<size_t>(loss.kind)), loss.first_due_time, loss.last_due_time,
+                      loss.kind > SrtLoss::Kind::kUnconfirmed ? loss.payload_count : 0});
+  }
+  return faults;
+}
+
+// The subscriber ends by itself when its rights do.
+std::optional<OutputEnd> SrtSession::finish_output(Instant now) {
+  if (!sender_) return std::nullopt;
+  sender_->close(now);
+  return OutputEnd{sender_->get_output_end_time(), disconnect_reason_};
 }
 
 void SrtSession::update_deadline() {

@@ -18,6 +18,7 @@ struct SrtSessionOptions {
   uint32_t socket_id = 0;  // Also the ID of its local address.
   SrtRequest request;
   std::string feed;
+  uint32_t receiver_id = 0;  // Equal for the connections of one receiver, and not 0.
   SrtAuthentication authentication;
   Duration latency{};
   Duration delay{};
@@ -37,8 +38,9 @@ class SrtSession final : private SubscriberListener {
   // The caller has repeated its request.
   void repeat_acceptance(Instant now);
   void poll(Instant now);
-  // Disconnects or rejects the caller, and ends the subscription.
-  void close(Instant now, const std::string& reason);
+  // Disconnects or rejects the caller. Unless `disconnect_reason` is empty, the records expect it to return. That is a
+  // static text in snake_case.
+  void close(Instant now, const std::string& reason, std::string_view disconnect_reason = {});
 
   Instant get_deadline() const { return deadline_; }
   bool is_admitted() const { return is_admitted_; }
@@ -59,11 +61,16 @@ class SrtSession final : private SubscriberListener {
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   OutputLosses get_output_losses() const override;
-  bool is_inside_edge() const override { return true; }
+  std::optional<Duration> get_release_lead() const override { return release_lead_; }
+  uint32_t get_host_id() const override { return options_.receiver_id; }
+  std::vector<OutputFault> take_output_faults() override;
+  std::optional<OutputEnd> finish_output(Instant now) override;
+  std::string_view find_disconnect_reason(SrtCloseReason reason) const;
   void accept_caller(Instant now);
   void update_deadline();
 
   SrtSessionOptions options_;
+  const Duration release_lead_;
   Network& network_;
   LocalNetwork local_network_;
   std::optional<SrtSender> sender_;
@@ -73,6 +80,7 @@ class SrtSession final : private SubscriberListener {
   Instant group_deadline_ = kNever;
   Instant deadline_ = kLongAgo;
   std::string close_reason_;
+  std::string_view disconnect_reason_;
   uint64_t late_count_ = 0;
   bool is_admitted_ = false;
   bool is_closed_ = false;

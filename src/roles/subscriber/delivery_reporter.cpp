@@ -82,6 +82,7 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   }
   expire_holder_faults(now);
   add_output_losses(now);
+  for (const OutputFault& fault : listener_.take_output_faults()) add_output_fault(fault);
   if (release_time_ == kLongAgo) detect_first_packet(now);
   update_state(now);
   if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
@@ -123,6 +124,9 @@ void DeliveryReporter::discard_spans_after_rejection() {
 }
 
 std::vector<Buffer> DeliveryReporter::take_backlog() {
+  const std::optional<OutputEnd> end = acceptance_time_ != kNever ? listener_.finish_output(event_time_) : std::nullopt;
+  for (const OutputFault& fault : listener_.take_output_faults()) add_output_fault(fault);
+  if (end) end_output(*end);
   std::vector<Buffer> messages;
   while (messages.size() < kMaxBacklogReportCount) {
     const ptrdiff_t count = count_fitting_spans(closed_.begin(), closed_.end());
@@ -185,8 +189,11 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
   has_epoch_changed_ = false;
   const PacketHeader& first = packets.front()->get_header();
   const PacketHeader& last = packets.back()->get_header();
-  if (!first_pending_release_) first_pending_release_ = {now, {{first.epoch, first.sequence}, first.timestamp}};
-  last_mark_ = {now, {{last.epoch, last.sequence + 1}, last.timestamp}};
+  const std::optional<Duration> lead = listener_.get_release_lead();
+  const Instant first_time = lead ? std::min(now, deadline - kMaxReleaseLateness - *lead) : now;
+  const Instant last_time = std::min(now, first_time + (last.timestamp - first.timestamp));
+  if (!first_pending_release_) first_pending_release_ = {first_time, {{first.epoch, first.sequence}, first.timestamp}};
+  last_mark_ = {lead ? last_time : now, {{last.epoch, last.sequence + 1}, last.timestamp}};
   released_packets_ += packets.size();
   for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
   event_time_ = release_time_ = counted_slot_ = now;
@@ -209,7 +216,7 @@ void DeliveryReporter::on_epoch_changed(Instant now, EpochId epoch) {
   has_epoch_changed_ = true;
   const std::optional<EpochSummary> previous = feed_.find_summary(std::exchange(gap_epoch_, {}));
   if (previous && is_reception_fault(current_.state) && current_.gap_packets > 0 && !first_pending_release_) {
-    counted_slot_ = std::clamp(previous->last_slot, std::min(release_time_, now), now);
+    counted_slot_ = std::clamp(previous->last_slot - get_lead(), std::min(release_time_, now), now);
     const std::string edge = current_.edge;
     start_span(counted_slot_, current_.state);
     current_.edge = edge;
@@ -280,6 +287,48 @@ void DeliveryReporter::add_output_losses(Instant now) {
   add_increase(losses.unread_packets, counted_losses_.unread_packets, {DeliveryState::kOutput, "no_receiver"});
 }
 
+// A fault becomes known after its slots, so its span is dated back. The last fault within the span marks its end.
+void DeliveryReporter::add_output_fault(const OutputFault& fault) {
+  if (!last_mark_) return;
+  const auto create_mark = [&](Instant slot) {
+    const Instant time = slot - get_lead();
+    return Mark{time, {last_mark_->anchor.position, last_mark_->anchor.timestamp + (time - last_mark_->time)}};
+  };
+  const Mark start = create_mark(fault.first_slot);
+  const bool is_in_gap = current_.state > DeliveryState::kDelivering &&
+                         (!first_pending_release_ || start.time - first_pending_release_->time < kRecoveryTime);
+  if (is_in_gap && current_.state >= DeliveryState::kReceiverLink && current_.gap_packets == 0) {
+    has_news_ |= std::exchange(current_.state, fault.state) != fault.state;
+  } else if (is_in_gap && !first_pending_release_ && fault.packet_count == 0) {
+    return;
+  } else if (!is_in_gap || (current_.state != fault.state && fault.packet_count > 0 && !is_summarizing(event_time_))) {
+    const Mark end_of_gap = first_pending_release_.value_or(*last_mark_);
+    if (!is_in_gap && current_.state != DeliveryState::kDelivering) close_gap(end_of_gap, DeliveryState::kDelivering);
+    add_pending_releases();
+    close_gap(is_in_gap ? end_of_gap : start, fault.state);
+    first_pending_release_ = create_mark(fault.last_slot);
+  }
+  current_.gap_packets += fault.packet_count;
+  if (first_pending_release_ && first_pending_release_->time < fault.last_slot - get_lead())
+    first_pending_release_ = create_mark(fault.last_slot);
+}
+
+void DeliveryReporter::end_output(const OutputEnd& end) {
+  const Instant start_time = acceptance_time_ + current_.start;
+  const Instant time = std::min(event_time_, std::max(end.slot - get_lead(), start_time));
+  // The receiver was gone before the last packets of the gap were due.
+  if (first_pending_release_ && first_pending_release_->time > time && current_.state != DeliveryState::kDelivering) {
+    const double share = to_seconds(time - start_time) / to_seconds(first_pending_release_->time - start_time);
+    current_.gap_packets = static_cast<uint64_t>(static_cast<double>(current_.gap_packets) * std::max(share, 0.0));
+    add_pending_releases();
+  }
+  complete_last_span();
+  end_time_ = std::min(end_time_, time);
+  if (end.disconnect_reason.empty()) return;
+  start_span(time, DeliveryState::kDisconnected);
+  current_.reason = end.disconnect_reason;
+}
+
 // A fault of the holder that begins and ends while no edge has the feed explains no later loss.
 void DeliveryReporter::expire_holder_faults(Instant now) {
   if (!has_signal_ && current_.state == DeliveryState::kNetwork) upstream_fault_time_ = now;
@@ -295,7 +344,7 @@ void DeliveryReporter::detect_first_packet(Instant now) {
     if (const Packet* packet = epoch->get_ring().find(epoch->get_info().first_sequence)) {
       started_epoch_ = epoch->get_id();
       const PacketHeader& header = packet->get_header();
-      first_packet_ = {epoch->get_slot(*packet), {{header.epoch, header.sequence}, header.timestamp}};
+      first_packet_ = {epoch->get_slot(*packet) - get_lead(), {{header.epoch, header.sequence}, header.timestamp}};
     }
   }
   if (!first_packet_ || now < first_packet_->time) return;
@@ -317,7 +366,7 @@ void DeliveryReporter::update_state(Instant now) {
     enter_gap(now, is_feed_complete(now) ? venue : find_cause(now), 0);
   } else if (current_.state != DeliveryState::kDelivering && first_pending_release_) {
     if (current_.state == DeliveryState::kStarting || current_.state == DeliveryState::kBetweenEpochs ||
-        (now - first_pending_release_->time >= kRecoveryTime && !is_summarizing(now))) {
+        (now - first_pending_release_->time >= kRecoveryTime + get_lead() && !is_summarizing(now))) {
       close_gap(*first_pending_release_, DeliveryState::kDelivering);
     }
     return;
@@ -341,7 +390,7 @@ bool DeliveryReporter::is_summarizing(Instant now) const {
 
 void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count) {
   if (acceptance_time_ == kNever) return;
-  if (listener_.is_inside_edge() && is_reception_fault(cause.state) && cause.reason.empty())
+  if (listener_.get_release_lead() && is_reception_fault(cause.state) && cause.reason.empty())
     cause.state = DeliveryState::kNetwork;
   if ((current_.state != cause.state || current_.reason != cause.reason) && !is_summarizing(now)) {
     // The packets were due from the edge of one delay ago, whichever the subscriber has tried since.
@@ -392,7 +441,7 @@ void DeliveryReporter::start_span(Instant time, DeliveryState state) {
 // the drift and by a change of the delay.
 std::optional<SpanAnchor> DeliveryReporter::find_end_anchor() const {
   const Epoch* epoch = feed_.find_newest_epoch();
-  const Instant time = acceptance_time_ + current_.end;
+  const Instant time = acceptance_time_ + current_.end + get_lead();
   if (current_.state <= DeliveryState::kDelivering || epoch == nullptr || epoch->get_last_slot() < time ||
       (last_mark_ && last_mark_->anchor.position.epoch == epoch->get_id())) {
     return std::nullopt;
@@ -421,6 +470,7 @@ Buffer DeliveryReporter::encode_report(bool is_final) {
   DeliveryReport report{subscription_id_, feed_.get_name(), std::max(current_.end, event_time_ - acceptance_time_),
                         is_final};
   report.host_id = listener_.get_host_id();
+  report.release_lead = listener_.get_release_lead();
   report.spans.assign(closed_.begin(), closed_.begin() + count_fitting_spans(closed_.begin(), closed_.end()));
   DeliverySpan& span = report.spans.emplace_back(current_);
   span.end_anchor = find_end_anchor();

@@ -23,16 +23,33 @@ struct OutputLosses {
   uint64_t unread_packets = 0;  // An output had no receiver for them.
 };
 
+// The receiver of early releases lacks, or may lack, packets of these slots.
+struct OutputFault {
+  DeliveryState state = DeliveryState::kReceiverLink;
+  Instant first_slot;
+  Instant last_slot;
+  uint64_t packet_count = 0;  // Those that it is known to lack.
+};
+
+struct OutputEnd {
+  Instant slot;                        // The receiver has output nothing after it.
+  std::string_view disconnect_reason;  // Empty if the subscription has ended. Otherwise the receiver may return.
+};
+
 class OutputListener : public SuspensionListener {
  public:
   virtual OutputLosses get_output_losses() const { return {}; }
-  // True if the subscriber runs inside an edge, so that its host and its link are the network's.
-  virtual bool is_inside_edge() const { return false; }
+  // EarlyRelease::lead, if the subscriber runs inside an edge. Its host and its link are then the network's.
+  virtual std::optional<Duration> get_release_lead() const { return std::nullopt; }
+  virtual std::vector<OutputFault> take_output_faults() { return {}; }
+  // The final report follows.
+  virtual std::optional<OutputEnd> finish_output(Instant /*now*/) { return std::nullopt; }
   // For DeliveryReport::host_id.
   virtual uint32_t get_host_id() const { return 0; }
 };
 
-// A filter in front of the subscription's listener. It changes no event.
+// A filter in front of the subscription's listener. It changes no event. With early releases, a packet's moment is
+// its slot less their lead.
 class DeliveryReporter final : public SuspensionListener {
  public:
   // `subscription_id` is random.
@@ -99,6 +116,9 @@ class DeliveryReporter final : public SuspensionListener {
   Duration get_fault_memory() const;
   Cause find_cause(Instant now) const;
   void add_output_losses(Instant now);
+  Duration get_lead() const { return listener_.get_release_lead().value_or(0s); }
+  void add_output_fault(const OutputFault& fault);
+  void end_output(const OutputEnd& end);
   void expire_holder_faults(Instant now);
   void detect_first_packet(Instant now);
   void update_state(Instant now);

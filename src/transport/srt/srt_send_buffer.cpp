@@ -7,11 +7,11 @@
 namespace feedrelay {
 namespace {
 
+using Kind = SrtLoss::Kind;
+
 constexpr size_t kTsPacketBytes = 188;
 // A receiver acknowledges every 10 ms, and repeats its loss reports at least 20 ms apart.
 constexpr Duration kFeedbackDelay = 30ms;
-// How long an acknowledgement may wait in the socket of a host that is running.
-constexpr Duration kMaxReadDelay = 1s;
 // Each new packet earns one retransmission, so loss reports can at most double a receiver's traffic.
 constexpr int kMaxRepairCredit = 4096;
 // For a sparse stream, whose few packets may each need several.
@@ -30,9 +30,10 @@ void SrtSendBuffer::add_payload(SrtPayload payload, Instant send_time, Instant d
   Entry entry{std::move(payload), due_time,         send_time, index,
               stream_time,        payload_count_++, 0,         static_cast<uint16_t>(size)};
   if (size == 0) return;  // SRT has no empty packets.
-  count_unwritten(entry, 1);
+  ++counters_.unwritten_payloads;
+  counters_.unwritten_bytes += size;
   if (size <= max_payload_bytes_) return waiting_.push_back(std::move(entry));
-  if (index != kNoIndex) return count_loss(entry, counters_.blocked_payloads);
+  if (index != kNoIndex) return count_loss(entry, Kind::kReceiverFull);
   const bool can_align = size % kTsPacketBytes == 0 && max_payload_bytes_ >= kTsPacketBytes;
   const size_t part_bytes = can_align ? max_payload_bytes_ / kTsPacketBytes * kTsPacketBytes : max_payload_bytes_;
   for (size_t offset = 0; offset < size; offset += part_bytes) {
@@ -42,28 +43,49 @@ void SrtSendBuffer::add_payload(SrtPayload payload, Instant send_time, Instant d
   }
 }
 
-// A receiver also acknowledges what it has given up, when its time has come. So an acknowledgement from after that time
-// proves nothing about a packet that was in doubt, or that followed the last feedback.
 void SrtSendBuffer::acknowledge(Instant arrival_time, int64_t end_index, std::optional<uint32_t> free_window) {
   // A member of a group also acknowledges what it has got from the others.
   end_index = std::min(end_index, next_index_);
   if (end_index < acknowledged_index_) return;
   acknowledged_index_ = end_index;
-  // A member that joins a group is first acknowledged when the caller has output the earlier packets of the others.
-  const bool is_joining = !sent_.empty() && sent_.front().stream_time && !has_acknowledgement_;
-  if (free_window) free_window_ = std::min(*free_window, flow_window_);
+  Confirmation confirmation;
+  const bool has_progress = !sent_.empty() && sent_.front().index < end_index;
   for (; !sent_.empty() && sent_.front().index < end_index; sent_.pop_front()) {
     const Entry& entry = sent_.front();
-    const bool is_in_doubt = (entry.is_in_doubt && !is_joining) || feedback_time_ < entry.send_time;
-    has_acknowledgement_ = true;
-    // This host has sent it too late for any receiver to acknowledge it in time.
+    if (const std::optional<Kind> loss = find_loss(entry, arrival_time - timing.one_way_delay))
+      count_loss(entry, *loss);
+    if (entry.offset + entry.size < entry.payload->size() || last_lost_payload_ == entry.payload_number) continue;
+    confirmation = {entry.due_time, confirmation.payload_count + 1, confirmation.byte_count + entry.payload->size()};
+  }
+  has_acknowledgement_ |= has_progress;
+  if (free_window) free_window_ = std::min(*free_window, flow_window_);
+  counters_.unwritten_payloads -= confirmation.payload_count;
+  counters_.unwritten_bytes -= confirmation.byte_count;
+  while (!confirmations_.empty() && confirmations_.front().due_time <= arrival_time) confirmations_.pop_front();
+  if (confirmation.payload_count > 0) confirmations_.push_back(confirmation);
+}
+
+// A member that joins a group is first acknowledged when the caller has output the earlier packets of the others.
+bool SrtSendBuffer::is_joining() const { return !sent_.empty() && sent_.front().stream_time && !has_acknowledgement_; }
+
+// A receiver also acknowledges what it has given up, when its time has come. So an acknowledgement from after that time
+// proves nothing about a packet that was in doubt, or that followed the last feedback.
+std::optional<Kind> SrtSendBuffer::find_loss(const Entry& entry, Instant acknowledgement_time) const {
+  const bool was_overdue = entry.index < overdue_end_index_;
+  if (acknowledgement_time <= entry.due_time && !was_overdue) return std::nullopt;
+  if (entry.is_reported && !is_joining()) {
+    // Its first transmission left no time for another.
     const bool is_late =
         entry.send_count == 1 && !entry.was_blocked && entry.due_time - entry.send_time < get_acknowledgement_timeout();
-    if (is_in_doubt && arrival_time - timing.one_way_delay > entry.due_time)
-      count_loss(entry, is_late ? counters_.late_payloads : counters_.unconfirmed_payloads);
-    if (entry.offset + entry.size == entry.payload->size() && last_lost_payload_ != entry.payload_number)
-      count_unwritten(entry, -1);
+    return is_late ? Kind::kLate : classify_shortage();
   }
+  const bool is_in_doubt = was_overdue || (entry.has_timed_out && !is_joining()) || feedback_time_ < entry.send_time;
+  return is_in_doubt ? std::optional(Kind::kUnconfirmed) : std::nullopt;
+}
+
+// Only the receiver's own word shows that it is at fault, and not the link.
+Kind SrtSendBuffer::classify_shortage() const {
+  return free_window_ <= get_window_reserve() ? Kind::kReceiverFull : Kind::kLink;
 }
 
 size_t SrtSendBuffer::report_loss(Instant now, Instant arrival_time, int64_t begin_index, int64_t end_index) {
@@ -71,7 +93,7 @@ size_t SrtSendBuffer::report_loss(Instant now, Instant arrival_time, int64_t beg
   size_t position = begin;
   for (; position < sent_.size() && sent_[position].index < end_index; ++position) {
     Entry& entry = sent_[position];
-    entry.is_in_doubt = true;
+    entry.is_reported = true;
     // An earlier report was sent before the last retransmission could arrive.
     const bool is_current = entry.send_count == 1 || arrival_time - entry.send_time >= timing.round_trip;
     if (is_current && can_arrive(now, entry)) queue_repair(entry);
@@ -79,23 +101,31 @@ size_t SrtSendBuffer::report_loss(Instant now, Instant arrival_time, int64_t beg
   return position - begin;
 }
 
-void SrtSendBuffer::expire_packets(Instant now, bool is_blocked) {
-  const bool blames_receiver = std::exchange(was_blocked_, is_blocked) || is_blocked;
-  for (; !waiting_.empty() && !can_arrive(now, waiting_.front()); waiting_.pop_front())
-    count_loss(waiting_.front(), blames_receiver ? counters_.blocked_payloads : counters_.late_payloads);
-  const Duration timeout = get_acknowledgement_timeout();
-  // After a stall of any length, this host has yet to read the acknowledgements.
-  if (now - std::exchange(expiry_check_time_, now) > kMaxReadDelay) stall_end_time_ = now;
-  while (!sent_.empty() && std::max(sent_.front().due_time, stall_end_time_) + timeout + kMaxReadDelay < now) {
-    count_loss(sent_.front(), counters_.unconfirmed_payloads);
-    sent_.pop_front();
+void SrtSendBuffer::find_overdue_packets(Instant input_time) {
+  if (is_joining()) return;
+  const Instant overdue_time = input_time - get_acknowledgement_timeout();
+  for (size_t position = find_position(overdue_end_index_);
+       position < sent_.size() && sent_[position].due_time < overdue_time; ++position) {
+    add_loss(sent_[position], Kind::kOverdue);
+    overdue_end_index_ = sent_[position].index + 1;
   }
+}
+
+void SrtSendBuffer::expire_packets(Instant now, Instant input_time, bool is_blocked) {
+  find_overdue_packets(input_time);
+  // Until then a loss report may tell what has become of them.
+  for (; !sent_.empty() && sent_.front().due_time + kSrtIdleTimeout < input_time; sent_.pop_front())
+    count_loss(sent_.front(), classify_shortage());
+  const bool has_waited = std::exchange(was_blocked_, is_blocked) || is_blocked;
+  for (; !waiting_.empty() && !can_arrive(now, waiting_.front()); waiting_.pop_front())
+    count_loss(waiting_.front(), has_waited ? classify_shortage() : Kind::kLate);
 
   // Only a later packet reveals a loss to the receiver, and not every receiver repeats its reports.
+  const Duration timeout = get_acknowledgement_timeout();
   if (sent_.empty() || now - timeout_repair_time_ < timeout) return;
   for (Entry* entry : {&sent_.front(), &sent_.back()}) {
     if (now - entry->send_time < timeout || !can_arrive(now, *entry)) continue;
-    entry->is_in_doubt |= entry == &sent_.front();
+    entry->has_timed_out |= entry == &sent_.front();
     timeout_repair_time_ = now;
     repair_credit_ = std::max(repair_credit_, 0) + 1;
     queue_repair(*entry);
@@ -160,9 +190,15 @@ std::optional<Duration> SrtSendBuffer::get_burst_interval(Instant now, size_t bu
   return std::max<Duration>(remaining, 0s) * static_cast<int64_t>(burst_size) / count;
 }
 
-void SrtSendBuffer::abandon_packets(Instant now) {
+void SrtSendBuffer::abandon_packets(Instant end_time) {
   for (const Entry& entry : sent_) {
-    if (entry.due_time < now) count_loss(entry, counters_.unconfirmed_payloads);
+    // A later one's acknowledgement may be under way.
+    if (entry.due_time < end_time && entry.index < overdue_end_index_) count_loss(entry, classify_shortage());
+  }
+  for (const Confirmation& confirmation : std::exchange(confirmations_, {})) {
+    if (confirmation.due_time <= end_time) continue;
+    counters_.unwritten_payloads += confirmation.payload_count;
+    counters_.unwritten_bytes += confirmation.byte_count;
   }
   sent_.clear();
   waiting_.clear();
@@ -173,10 +209,11 @@ int64_t SrtSendBuffer::find_first_pending_index(Instant now) const {
   return first != sent_.end() ? first->index : next_index_;
 }
 
+uint32_t SrtSendBuffer::get_window_reserve() const { return std::min(kWindowReserve, flow_window_ / 4); }
+
 bool SrtSendBuffer::has_window(Instant now, int64_t index) const {
   const int64_t excess = index - acknowledged_index_ - free_window_;
-  return excess < -int64_t{std::min(kWindowReserve, flow_window_ / 4)} ||
-         now - first_transmission_time_ >= kWindowProbeInterval;
+  return excess < -int64_t{get_window_reserve()} || now - first_transmission_time_ >= kWindowProbeInterval;
 }
 
 Duration SrtSendBuffer::get_acknowledgement_timeout() const {
@@ -195,14 +232,18 @@ void SrtSendBuffer::queue_repair(Entry& entry) {
   if (!std::exchange(entry.is_repair_queued, true)) repair_queue_.push_back(entry.index);
 }
 
-void SrtSendBuffer::count_loss(const Entry& entry, uint64_t& counter) {
-  if (std::exchange(last_lost_payload_, entry.payload_number) == entry.payload_number) return;
-  ++counter;
+void SrtSendBuffer::add_loss(const Entry& entry, Kind kind) {
+  if (losses_.empty() || losses_.back().kind != kind) losses_.push_back({kind, entry.due_time, entry.due_time});
+  losses_.back().last_due_time = std::max(losses_.back().last_due_time, entry.due_time);
+  ++losses_.back().payload_count;
 }
 
-void SrtSendBuffer::count_unwritten(const Entry& entry, int change) {
-  counters_.unwritten_payloads += static_cast<uint64_t>(change);
-  counters_.unwritten_bytes += static_cast<uint64_t>(change) * entry.payload->size();
+void SrtSendBuffer::count_loss(const Entry& entry, Kind kind) {
+  if (std::exchange(last_lost_payload_, entry.payload_number) == entry.payload_number) return;
+  add_loss(entry, kind);
+  ++(kind == Kind::kLate     ? counters_.late_payloads
+     : entry.send_count == 0 ? counters_.blocked_payloads
+                             : counters_.unconfirmed_payloads);
 }
 
 }  // namespace feedrelay

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -11,6 +12,9 @@
 #include "transport/srt/srt_keys.h"
 
 namespace feedrelay {
+
+// A connection ends when its receiver has been silent for this long.
+inline constexpr Duration kSrtIdleTimeout = 5s;
 
 // Plaintext, which the senders of one feed share.
 using SrtPayload = std::shared_ptr<const Buffer>;
@@ -27,6 +31,21 @@ struct SrtSendCounters {
   uint64_t unwritten_bytes = 0;
 };
 
+// Payloads that the receiver lacks, or may lack, and what shows that.
+struct SrtLoss {
+  enum class Kind : uint8_t {
+    kOverdue,       // Their acknowledgements are overdue. Another loss follows for each of them.
+    kUnconfirmed,   // Acknowledged too late to prove their arrival, and never reported as lost.
+    kLink,          // Reported as lost, or not sent for lack of feedback.
+    kReceiverFull,  // The receiver has announced that it has no room for them.
+    kLate,          // This host ran too late.
+  };
+  Kind kind = Kind::kOverdue;
+  Instant first_due_time;
+  Instant last_due_time;
+  uint64_t payload_count = 0;
+};
+
 // A packet's index is its sequence number minus the initial one, without a wrap.
 class SrtSendBuffer {
  public:
@@ -41,8 +60,9 @@ class SrtSendBuffer {
     uint16_t size = 0;
     uint8_t send_count = 0;
     std::optional<SrtKeyIndex> key;
-    bool is_in_doubt = false;  // It was reported as lost, or its acknowledgement is overdue.
-    bool was_blocked = false;  // It has waited for the receiver's window.
+    bool is_reported = false;    // As lost.
+    bool has_timed_out = false;  // It was retransmitted for lack of an acknowledgement.
+    bool was_blocked = false;    // It has waited for the receiver's window.
     bool is_repair_queued = false;
 
     Bytes get_bytes() const { return Bytes(*payload).subspan(offset, size); }
@@ -78,16 +98,19 @@ class SrtSendBuffer {
   void note_feedback(Instant arrival_time) { feedback_time_ = arrival_time; }
 
   // Gives up the packets that cannot be on time, and queues retransmissions of those that lack an acknowledgement.
-  // `is_blocked`: something else than this host's lateness keeps the sender from sending.
-  void expire_packets(Instant now, bool is_blocked);
+  // The host has read all feedback that arrived before `input_time`. `is_blocked`: something else than this host's
+  // lateness keeps the sender from sending.
+  void expire_packets(Instant now, Instant input_time, bool is_blocked);
   // Appends up to `max_count` packets and their copies, retransmissions first. New ones get `key`.
   void take_transmissions(Instant now, size_t max_count, std::optional<SrtKeyIndex> key,
                           std::vector<Transmission>& output);
   // The interval at which bursts of `burst_size` send the waiting packets in a quarter of their remaining time. Nullopt
   // if none can be sent now.
   std::optional<Duration> get_burst_interval(Instant now, size_t burst_size) const;
-  // Counts every packet that is not sent, or whose acknowledgement is overdue, as lost.
-  void abandon_packets(Instant now);
+  // The receiver has output nothing that was due after `end_time`. An earlier packet is lost unless it is acknowledged.
+  void abandon_packets(Instant end_time);
+  // Since the last call. Adjacent ones of the same kind are merged.
+  std::vector<SrtLoss> take_losses() { return std::exchange(losses_, {}); }
 
   bool is_empty() const { return waiting_.empty() && sent_.empty(); }
   int64_t get_next_index() const { return next_index_; }
@@ -98,13 +121,25 @@ class SrtSendBuffer {
   const SrtSendCounters& get_counters() const { return counters_; }
 
  private:
+  // The payloads that one acknowledgement has confirmed, which the receiver holds until they are due.
+  struct Confirmation {
+    Instant due_time;  // Of the last one.
+    uint64_t payload_count = 0;
+    uint64_t byte_count = 0;
+  };
+
   bool can_arrive(Instant now, const Entry& entry) const { return now + timing.one_way_delay <= entry.due_time; }
   bool has_window(Instant now, int64_t index) const;
   Duration get_acknowledgement_timeout() const;
   size_t find_position(int64_t index) const;
   void queue_repair(Entry& entry);
-  void count_loss(const Entry& entry, uint64_t& counter);
-  void count_unwritten(const Entry& entry, int change);
+  uint32_t get_window_reserve() const;
+  SrtLoss::Kind classify_shortage() const;
+  bool is_joining() const;
+  std::optional<SrtLoss::Kind> find_loss(const Entry& entry, Instant acknowledgement_time) const;
+  void find_overdue_packets(Instant input_time);
+  void add_loss(const Entry& entry, SrtLoss::Kind kind);
+  void count_loss(const Entry& entry, SrtLoss::Kind kind);
 
   const size_t max_payload_bytes_;
   const uint32_t flow_window_;
@@ -112,6 +147,9 @@ class SrtSendBuffer {
   std::deque<Entry> waiting_;
   std::deque<Entry> sent_;  // Ascending by index.
   std::deque<int64_t> repair_queue_;
+  std::deque<Confirmation> confirmations_;  // Those that are not due yet.
+  std::vector<SrtLoss> losses_;
+  int64_t overdue_end_index_ = kNoIndex;  // Follows the last packet that has been overdue.
   int64_t next_index_ = 0;
   int64_t acknowledged_index_ = 0;
   uint32_t payload_count_ = 0;
@@ -119,8 +157,6 @@ class SrtSendBuffer {
   int repair_credit_ = 0;
   Instant first_transmission_time_ = kLongAgo;  // Of the newest packet.
   Instant feedback_time_ = kLongAgo;
-  Instant expiry_check_time_ = kNever;
-  Instant stall_end_time_ = kLongAgo;
   Instant full_window_time_ = kLongAgo;
   Instant timeout_repair_time_ = kLongAgo;
   bool has_acknowledgement_ = false;

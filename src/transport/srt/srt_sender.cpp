@@ -6,7 +6,6 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kKeepaliveInterval = 1s;
-constexpr Duration kIdleTimeout = 5s;
 // An answer only gives the receiver a sample of the round trip, and costs as much as a dozen packets in a batch.
 constexpr Duration kAckAnswerInterval = 35ms;
 constexpr Duration kMaxRoundTrip = 2s;
@@ -96,7 +95,7 @@ void SrtSender::receive(Instant now, Duration wait, const SrtPacket& packet) {
   feedback_budget_.refill(now, kFeedbackWorkRate, kFeedbackWorkRate.get_bytes(250ms));
   if (close_reason_ || feedback_budget_.get_balance() <= 0) return;
   feedback_budget_.consume(kFeedbackPacketWork);
-  last_receive_time_ = now;
+  last_receive_time_ = std::max(last_receive_time_, now - wait);
   if (packet.has_type(SrtControl::kAck) && packet.count_words() > 0) {
     receive_ack(now, wait, packet);
   } else if (packet.has_type(SrtControl::kLossReport)) {
@@ -111,7 +110,7 @@ void SrtSender::receive(Instant now, Duration wait, const SrtPacket& packet) {
 
 void SrtSender::poll(Instant now) {
   if (close_reason_) return;
-  if (std::min(now, network_.get_input_time()) - last_receive_time_ >= kIdleTimeout)
+  if (std::min(now, network_.get_input_time()) - last_receive_time_ >= kSrtIdleTimeout)
     return close(now, SrtCloseReason::kIdleTimeout);
   if (keys_ && keys_->has_failed()) return close(now, SrtCloseReason::kKeyUnconfirmed);
   if (now >= send_time_) send_packets(now);
@@ -126,7 +125,9 @@ void SrtSender::poll(Instant now) {
 void SrtSender::close(Instant now, SrtCloseReason reason) {
   if (close_reason_) return;
   close_reason_ = reason;
-  buffer_.abandon_packets(now);
+  const bool is_peer_gone = reason == SrtCloseReason::kIdleTimeout || reason == SrtCloseReason::kClosedByPeer;
+  output_end_time_ = is_peer_gone ? last_receive_time_ : now;
+  buffer_.abandon_packets(output_end_time_);
   for (int copy = 0; copy < kShutdownCount && reason != SrtCloseReason::kClosedByPeer; ++copy)
     send_control(now, SrtControl::kShutdown);
 }
@@ -207,7 +208,7 @@ bool SrtSender::has_missed_wrap(Instant now) const { return get_stream_time(now)
 
 void SrtSender::send_packets(Instant now) {
   const bool is_blocked = (keys_ && !keys_->get_current_key()) || network_.is_send_blocked(terms_.route);
-  buffer_.expire_packets(now, is_blocked);
+  buffer_.expire_packets(now, std::min(now, network_.get_input_time()), is_blocked);
   // A host that wakes late sends the bursts that it has missed.
   const int64_t burst_count = burst_interval_ ? 1 + (now - send_time_) / std::max<Duration>(*burst_interval_, 10us) : 1;
   burst_interval_.reset();

@@ -61,6 +61,9 @@ class SrtSender {
   std::optional<SrtCloseReason> get_close_reason() const { return close_reason_; }
   const SrtConnectionTerms& get_terms() const { return terms_; }
   const SrtSendCounters& get_counters() const { return buffer_.get_counters(); }
+  std::vector<SrtLoss> take_losses() { return buffer_.take_losses(); }
+  // Once the connection is closed: the receiver is not known to have output anything that was due later.
+  Instant get_output_end_time() const { return output_end_time_; }
   // True once the receiver is known to have completed the handshake.
   bool has_peer_answered() const { return has_round_trip_; }
   Duration get_one_way_delay() const { return buffer_.timing.one_way_delay; }
@@ -93,6 +96,7 @@ class SrtSender {
   Instant review_time_ = kLongAgo;
   Instant last_send_time_;
   Instant last_receive_time_;
+  Instant output_end_time_ = kNever;
   Instant ack_answer_time_ = kLongAgo;
   std::optional<Duration> first_ack_wait_;
   Duration wrap_window_start_;  // In stream time: of the next interval in which the receiver needs a packet.

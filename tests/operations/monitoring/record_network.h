@@ -40,6 +40,7 @@ class DeliveryRecordsTest : public testing::Test {
     std::string reason{};              // Of its current span.
     bool has_two_failed_edges = true;  // In its kLastMile spans.
     bool has_edge_shortage = true;     // In its kNetwork spans, its edge lacks the feed.
+    std::optional<Duration> release_lead{};
   };
   struct Message {
     std::string sender;
@@ -117,6 +118,7 @@ class DeliveryRecordsTest : public testing::Test {
     DeliveryReport report{
         subscriber.id, "feed", age, false, {closed.end() - std::min(std::ssize(closed), ptrdiff_t{2}), closed.end()}};
     report.host_id = subscriber.host_id;
+    report.release_lead = subscriber.release_lead;
     DeliverySpan& span = report.spans.emplace_back(create_current_span(subscriber));
     span.released_packets = 1;
     span.released_bytes = bytes;

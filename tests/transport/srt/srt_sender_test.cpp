@@ -8,6 +8,8 @@
 namespace feedrelay {
 namespace {
 
+using Kind = SrtLoss::Kind;
+
 constexpr Duration kTimestampPeriod = std::chrono::microseconds(int64_t{1} << 32);
 
 // The one-way delay is 20 ms.
@@ -44,6 +46,27 @@ class SrtSenderTest : public testing::Test {
       ASSERT_LT(std::chrono::abs(receiver_->outputs[index].time - expected_[index].time), 1ms) << index;
     }
     EXPECT_EQ(get_sender().get_counters().unwritten_payloads, 0U);
+  }
+  // Merged by kind.
+  std::map<SrtLoss::Kind, SrtLoss> take_losses() {
+    std::map<SrtLoss::Kind, SrtLoss> losses;
+    for (const SrtLoss& loss : get_sender().take_losses()) {
+      SrtLoss& total = losses.try_emplace(loss.kind, SrtLoss{loss.kind, kNever, kLongAgo}).first->second;
+      total = {loss.kind, std::min(total.first_due_time, loss.first_due_time),
+               std::max(total.last_due_time, loss.last_due_time), total.payload_count + loss.payload_count};
+    }
+    return losses;
+  }
+  // For 2 s, drops what `source` sends. Returns the start.
+  Instant run_cut(const SocketAddress& source) {
+    send_frames(50);
+    const Instant start = network_.get_time();
+    network_.filter = [source](SentDatagram& datagram) { return datagram.source != source; };
+    send_frames(100);
+    set_loss(0);
+    send_frames(50);
+    network_.run_for(1s);
+    return start;
   }
   std::vector<SrtPacket> list_sent_packets(std::optional<SrtControl> type = {}) const {
     std::vector<SrtPacket> packets;
@@ -256,6 +279,86 @@ TEST_F(SrtSenderTest, ALongOutageIsCountedAndNeverOverflowsTheReceiver) {
   EXPECT_EQ(counters.unwritten_payloads, counters.blocked_payloads + counters.unconfirmed_payloads);
   EXPECT_EQ(receiver_->overflow_count, 0U);
   EXPECT_EQ(receiver_->outputs.back().payload, expected_.back().payload);
+}
+
+TEST_F(SrtSenderTest, ACutTowardsTheReceiverIsALossOfTheDueTimesThatItLacks) {
+  connect();
+  const Instant start = run_cut(kRouteToReceiver.local);
+  std::map<Kind, SrtLoss> losses = take_losses();
+  const size_t lost_count = expected_.size() - receiver_->outputs.size();
+  EXPECT_GE(losses[Kind::kLink].payload_count, lost_count);
+  EXPECT_LE(losses[Kind::kLink].payload_count, lost_count + 20);
+  EXPECT_LT(std::chrono::abs(losses[Kind::kLink].first_due_time - (start + 340ms)), 40ms);
+  EXPECT_LT(std::chrono::abs(losses[Kind::kLink].last_due_time - (start + 2060ms)), 60ms);
+  EXPECT_EQ(losses[Kind::kOverdue].first_due_time, losses[Kind::kLink].first_due_time);
+  EXPECT_FALSE(losses.contains(Kind::kReceiverFull) || losses.contains(Kind::kLate));
+}
+
+TEST_F(SrtSenderTest, ACutOfTheAcknowledgementsAloneShowsNoLoss) {
+  connect();
+  run_cut(kRouteToSender.local);
+  EXPECT_EQ(receiver_->outputs.size(), expected_.size());
+  std::map<Kind, SrtLoss> losses = take_losses();
+  EXPECT_GT(losses[Kind::kOverdue].payload_count, 700U);
+  EXPECT_GE(losses[Kind::kUnconfirmed].payload_count, losses[Kind::kOverdue].payload_count);
+  EXPECT_EQ(losses.size(), 2U);
+}
+
+TEST_F(SrtSenderTest, OnlyAReceiverThatAnnouncesAFullBufferIsAtFault) {
+  connect();
+  receiver_host_.node = nullptr;
+  for (int frame = 0; frame < 50; ++frame) {
+    send_words(receiver_host_, SrtControl::kAck, 1, {terms_.initial_sequence, 40'000, 1'000, 0});
+    send_frames(1);
+  }
+  std::map<Kind, SrtLoss> losses = take_losses();
+  EXPECT_GT(losses[Kind::kReceiverFull].payload_count, 200U);
+  EXPECT_FALSE(losses.contains(Kind::kLink));
+}
+
+// The host runs again before it has read the acknowledgements that have waited in its socket.
+TEST_F(SrtSenderTest, AStallOfTheSenderIsItsOwnLossAndMakesNoAcknowledgementOverdue) {
+  connect();
+  send_frames(50);
+  std::vector<std::pair<Instant, Buffer>> waiting;
+  network_.filter = [&](SentDatagram& datagram) {
+    if (datagram.source == kRouteToSender.local) waiting.emplace_back(network_.get_time() + 20ms, datagram.bytes);
+    return true;
+  };
+  sender_host_.node = nullptr;
+  network_.run_for(sender_host_.input_wait = 7s);
+  get_sender().poll(network_.get_time());
+  waiting.resize(100);
+  for (const auto& [time, bytes] : waiting)
+    get_sender().receive(network_.get_time(), network_.get_time() - time, SrtPacket::parse(bytes).value());
+  std::map<Kind, SrtLoss> losses = take_losses();
+  EXPECT_EQ(losses[Kind::kLate].payload_count, expected_.size() - receiver_->outputs.size());
+  EXPECT_GT(losses[Kind::kLate].payload_count, 0U);
+  EXPECT_EQ(losses.size(), 1U);
+  EXPECT_FALSE(get_sender().get_close_reason());
+}
+
+TEST_F(SrtSenderTest, ALostPacketThatLeftTooLateForARetransmissionIsTheSendersFault) {
+  connect();
+  send_frames(5);
+  network_.run_for(1s);
+  for (const Duration lead : {50ms, 500ms}) {
+    const uint32_t sequence = terms_.initial_sequence + static_cast<uint32_t>(expected_.size());
+    network_.filter = [=](SentDatagram& datagram) { return SrtPacket::parse(datagram.bytes)->type_word != sequence; };
+    add_payload(lead);
+    add_payload(lead + 30ms);
+    network_.run_for(1s);
+    EXPECT_EQ(take_losses()[lead == 50ms ? Kind::kLate : Kind::kLink].payload_count, 1U);
+  }
+}
+
+TEST_F(SrtSenderTest, WhatTheReceiverStillHoldsAtTheCloseIsUnwritten) {
+  connect();
+  send_frames(50);
+  network_.run_for(10ms);
+  get_sender().close(network_.get_time());
+  EXPECT_EQ(get_sender().get_counters().unwritten_payloads, expected_.size() - receiver_->outputs.size());
+  EXPECT_TRUE(take_losses().empty());
 }
 
 TEST_F(SrtSenderTest, FalseLossReportsAtMostDoubleTheTraffic) {
