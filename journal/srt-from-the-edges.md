@@ -53,6 +53,10 @@ Any client could claim to be an SRT connection, so that claim names nobody: the 
   Announcing one key at a time works with 1.5.1 and 1.5.7.
 - libsrt notices a timestamp wrap only from packets that it outputs within 30 s before it and 30 to 60 s after it. A silent
   feed cannot supply them, so the edge disconnects the caller then. This is read in its source, not tested against it.
+- After a cut, decoders sometimes output a burst 0.3 or 0.73 s late. libsrt's output thread sleeps until its first buffered packet is
+  due. That is the newest one after a cut, and the retransmissions of earlier ones do not wake it (`CUDT::tsbpd` in 1.5.1 and 1.5.7). The drop request
+  would, but it preceded them. One now follows the retransmissions whenever the decoder holds no earlier packet. The model receiver
+  had hidden this, because it woke for every packet.
 
 ## Speed
 

@@ -113,6 +113,8 @@ class SrtSendBuffer {
   std::vector<SrtLoss> take_losses() { return std::exchange(losses_, {}); }
 
   bool is_empty() const { return waiting_.empty() && sent_.empty(); }
+  // True if the receiver has acknowledged a packet that is not due yet.
+  bool has_held_packet(Instant now) const { return !confirmations_.empty() && confirmations_.back().due_time > now; }
   int64_t get_next_index() const { return next_index_; }
   int64_t get_acknowledged_index() const { return acknowledged_index_; }
   // The receiver has output or dropped all packets before the result.

@@ -189,10 +189,7 @@ void SrtSender::receive_loss_report(Instant now, Duration wait, const SrtPacket&
     min_index = end;
     feedback_budget_.consume(static_cast<double>(1 + buffer_.report_loss(now, now - wait, begin, end)));
     if (begin >= first_pending_index || ++drop_request_count > kMaxDropRequestsPerReport) continue;
-    std::array<uint8_t, 8> range{};
-    store_big_endian(range.data(), get_sequence(begin));
-    store_big_endian(&range[4], get_sequence(std::min(end, first_pending_index) - 1));
-    send_control(now, SrtControl::kDropRequest, 0, range);
+    send_drop_request(now, begin, std::min(end, first_pending_index));
   }
 }
 
@@ -220,6 +217,13 @@ void SrtSender::send_packets(Instant now) {
                                transmissions);
     for (size_t begin = 0; begin < transmissions.size(); begin += kBurstSize)
       send_batch(now, std::span(transmissions).subspan(begin, std::min(kBurstSize, transmissions.size() - begin)));
+    // libsrt sleeps until the first packet that it holds is due, and the arrival of an earlier one does not wake it. A
+    // drop request does. This one is for a packet that has left its buffer.
+    if (!transmissions.empty() && transmissions.front().is_retransmission &&
+        !buffer_.has_held_packet(now + buffer_.timing.one_way_delay)) {
+      const int64_t end_index = buffer_.get_acknowledged_index() - terms_.flow_window;
+      send_drop_request(now, end_index - 1, end_index);
+    }
     if (keys_ && !transmissions.empty())
       keys_->count_packets(now, transmissions.size(), buffer_.get_oldest_key() != key);
     burst_interval_ = buffer_.get_burst_interval(now, kBurstSize);
@@ -259,6 +263,13 @@ void SrtSender::send_batch(Instant now, std::span<const SrtSendBuffer::Transmiss
   }
   network_.send(terms_.route, std::span(datagrams).first(batch.size()));
   last_send_time_ = now;
+}
+
+void SrtSender::send_drop_request(Instant now, int64_t begin_index, int64_t end_index) {
+  std::array<uint8_t, 8> range{};
+  store_big_endian(range.data(), get_sequence(begin_index));
+  store_big_endian(&range[4], get_sequence(end_index - 1));
+  send_control(now, SrtControl::kDropRequest, 0, range);
 }
 
 void SrtSender::send_control(Instant time, SrtControl type, uint32_t info_word, Bytes body) {

@@ -80,6 +80,7 @@ class SrtSender {
   bool has_missed_wrap(Instant now) const;
   void send_packets(Instant now);
   void send_batch(Instant now, std::span<const SrtSendBuffer::Transmission> batch);
+  void send_drop_request(Instant now, int64_t begin_index, int64_t end_index);
   void send_control(Instant time, SrtControl type, uint32_t info_word = 0, Bytes body = {});
 
   SrtConnectionTerms terms_;

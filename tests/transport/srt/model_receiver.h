@@ -43,15 +43,17 @@ class ModelReceiver final : public Node {
         SrtPacket{static_cast<uint32_t>(SrtControl::kKeyResponse), 0, 0, kSenderSocketId, packet.body}.send(
             network_, kRouteToSender);
       }
+      if (packet.has_type(SrtControl::kDropRequest)) wake_time_ = now;
       if (packet.type_word <= kSrtSequenceMask) receive_data(now, packet);
     }
   }
 
   Instant poll(Instant now) override {
-    for (; !held_.empty() && held_.begin()->second.time <= now; held_.erase(held_.begin())) {
+    for (; now >= wake_time_ && !held_.empty() && held_.begin()->second.time <= now; held_.erase(held_.begin())) {
       outputs.push_back({now, held_.begin()->second.payload});
       output_index_ = held_.begin()->first + 1;
     }
+    if (now >= wake_time_) wake_time_ = held_.empty() ? kNever : held_.begin()->second.time;
     if (now >= ack_time_) {
       ack_time_ = now + 10ms;
       int64_t end = output_index_;
@@ -60,7 +62,7 @@ class ModelReceiver final : public Node {
       send_words(network_, SrtControl::kAck, ++ack_count_, {get_sequence(end), 40'000, 1'000, free_window});
       if (ack_count_ % 2 == 0) report_losses(end);
     }
-    return std::min(ack_time_, held_.empty() ? kNever : held_.begin()->second.time);
+    return std::min(ack_time_, wake_time_);
   }
 
   std::vector<Output> outputs;
@@ -89,6 +91,7 @@ class ModelReceiver final : public Node {
     const auto offset = static_cast<int32_t>(packet.timestamp - to_srt_timestamp(now - time_base_));
     const int64_t previous_end = held_.empty() ? output_index_ : held_.rbegin()->first + 1;
     held_.try_emplace(index, Output{now + offset * 1us + terms_.latency, payload});
+    if (index > previous_end || wake_time_ == kNever) wake_time_ = now;
     if (index > previous_end) report_losses(previous_end);
   }
 
@@ -107,6 +110,7 @@ class ModelReceiver final : public Node {
   SrtKeys keys_;
   std::map<int64_t, Output> held_;
   int64_t output_index_ = 0;
+  Instant wake_time_ = kNever;  // Of the output. A retransmission does not advance it.
   Instant ack_time_ = kLongAgo;
   uint32_t ack_count_ = 0;
 };

@@ -246,7 +246,9 @@ TEST_F(SrtSenderTest, NothingIsSentThatCannotMeetItsDueTime) {
   EXPECT_GT(last_send_time, due_time - 100ms);
   EXPECT_LE(last_send_time, due_time - 20ms);
   EXPECT_EQ(get_sender().get_counters().unconfirmed_payloads, 1U);
-  const std::vector<SrtPacket> drops = list_sent_packets(SrtControl::kDropRequest);
+  std::vector<SrtPacket> drops = list_sent_packets(SrtControl::kDropRequest);
+  std::erase_if(drops,
+                [&](const SrtPacket& drop) { return get_srt_distance(terms_.initial_sequence, drop.get_word(1)) < 0; });
   ASSERT_FALSE(drops.empty());
   EXPECT_EQ(drops.front().get_word(0), terms_.initial_sequence);
   EXPECT_EQ(drops.front().get_word(1), terms_.initial_sequence);
@@ -292,6 +294,15 @@ TEST_F(SrtSenderTest, ACutTowardsTheReceiverIsALossOfTheDueTimesThatItLacks) {
   EXPECT_LT(std::chrono::abs(losses[Kind::kLink].last_due_time - (start + 2060ms)), 60ms);
   EXPECT_EQ(losses[Kind::kOverdue].first_due_time, losses[Kind::kLink].first_due_time);
   EXPECT_FALSE(losses.contains(Kind::kReceiverFull) || losses.contains(Kind::kLate));
+}
+
+TEST_F(SrtSenderTest, TheRepairsAfterACutAreOutputOnTime) {
+  connect();
+  run_cut(kRouteToReceiver.local);
+  for (const ModelReceiver::Output& output : receiver_->outputs) {
+    const auto expected = std::ranges::find(expected_, output.payload, &ModelReceiver::Output::payload);
+    ASSERT_LT(std::chrono::abs(output.time - expected->time), 1ms);
+  }
 }
 
 TEST_F(SrtSenderTest, ACutOfTheAcknowledgementsAloneShowsNoLoss) {
