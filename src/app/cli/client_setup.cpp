@@ -46,9 +46,12 @@ Result<ClientSetup> ClientSetup::load(const ClientArguments& arguments) {
   if (!profile) return tl::unexpected(profile.error());
   Result<EventWriter> events = EventWriter::open(arguments.events_path);
   if (!events) return tl::unexpected(events.error().add_context("--events"));
-  return ClientSetup{
-      arguments.feeds.front(), *profile,           open_client_credentials(*profile, arguments.profile_path),
-      arguments.interfaces,    std::move(*events), *admin_address};
+  return ClientSetup{arguments.feeds.empty() ? "" : arguments.feeds.front(),
+                     *profile,
+                     open_client_credentials(*profile, arguments.profile_path),
+                     arguments.interfaces,
+                     std::move(*events),
+                     *admin_address};
 }
 
 }  // namespace feedrelay

@@ -26,7 +26,7 @@ void add_interface_option(CLI::App& command, std::vector<std::string>& interface
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 
 struct ClientSetup {
-  std::string feed;  // The first one.
+  std::string feed;  // The first one. Empty with `subscribe --outputs`.
   Profile profile;
   Credentials credentials;
   std::vector<std::string> interfaces;

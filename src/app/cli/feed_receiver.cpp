@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "media/common/write_deadline.h"
 #include "platform/real_time_priority.h"
 #include "platform/time_slice.h"
@@ -14,30 +16,71 @@ constexpr Duration kGapMemory = 3s;
 
 }  // namespace
 
-FeedReceiver::FeedReceiver(const ClientSetup& setup, SubscriberOptions options, std::unique_ptr<ClientNetwork> network)
-    : feed_(options.feed),
-      events_(setup.events.add_field("feed", feed_)),
+FeedReceiver::FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
+                           std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor)
+    : feed_(options.subscriber.feed),
+      finishes_outputs_at_end_(options.finishes_outputs_at_end),
+      on_change_(std::move(options.on_change)),
+      events_(events.add_field("feed", feed_)),
       network_(std::move(network)),
-      subscriber_(network_->create_environment(setup.credentials), std::move(options), *this) {}
-
-void FeedReceiver::add_output(size_t index, std::unique_ptr<Output> output, std::string log_prefix) {
-  Destination& destination =
-      destinations_.emplace_back(index, std::move(log_prefix), std::move(output), events_.add_field("output", index));
-  destination.delivery.set_log_prefix(destination.log_prefix);
+      monitor_(monitor),
+      subscriber_(network_->create_environment(credentials), std::move(options.subscriber), *this),
+      sampler_(loop_, [this](Instant now) { return create_sample(now); }) {
+  monitor_.add_worker(loop_, network_->get_udp_network(), [this](Instant now) { return subscriber_.get_status(now); });
 }
 
-void FeedReceiver::attach_monitor(NodeMonitor& monitor) {
-  monitor.add_worker(loop_, network_->get_udp_network(), [this](Instant now) { return subscriber_.get_status(now); });
-  sampler_.emplace(loop_, [this](Instant now) { return create_sample(now); });
+FeedReceiver::~FeedReceiver() {
+  join();
+  monitor_.remove_worker(loop_);
 }
 
-void FeedReceiver::start(std::function<void()> on_end) {
-  thread_ = std::thread([this, on_end = std::move(on_end)] {
+void FeedReceiver::run_task(const EventLoop::Callback& task) {
+  if (!thread_.joinable()) return task(read_monotonic_clock());
+  FEEDRELAY_CHECK(!is_stop_requested_);
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  loop_.post([&task, completion](Instant now) {
+    task(now);
+    completion->set_value();
+  });
+  future.wait();
+}
+
+void FeedReceiver::add_destination(Destination& destination, uint64_t id) {
+  run_task([&](Instant now) {
+    change_entries([&] { entries_.push_back({&destination, id}); });
+    if (has_released_) destination.wait_for_keyframe();
+    Delivery& delivery = destination.get_delivery();
+    if (!suspension_reason_.empty()) delivery.report_suspension(now, suspension_reason_);
+    if (!has_signal_) delivery.on_signal_changed(now, false);
+    if (is_source_silent_) delivery.on_source_changed(now, true);
+  });
+}
+
+void FeedReceiver::remove_destination(Destination& destination) {
+  run_task([&](Instant now) {
+    if (!destination.has_ended()) destination.get_delivery().flush_queue(now);
+    change_entries(
+        [&] { std::erase_if(entries_, [&](const Entry& entry) { return entry.destination == &destination; }); });
+  });
+}
+
+void FeedReceiver::change_entries(const std::function<void()>& change) {
+  const OutputLosses losses = get_output_losses();
+  const uint64_t previous_count = count_missed_packets();
+  change();
+  missed_count_ += count_missed_packets() - previous_count;
+  loss_counter_.begin_episode(losses, list_output_losses());
+}
+
+void FeedReceiver::start() {
+  if (thread_.joinable() || is_stop_requested_) return;
+  thread_ = std::thread([this] {
     receive_feed();
     has_ended_ = true;
-    finish_outputs();
-    on_end();
-    // The samplers go on while other feeds run.
+    if (finishes_outputs_at_end_ || is_stop_requested_) finish_outputs();
+    on_change_();
+    // The samplers and the tasks go on while other feeds run.
     while (!is_stop_requested_) loop_.run();
   });
 }
@@ -49,15 +92,23 @@ void FeedReceiver::apply_profile(const ProfileUpdate& update) {
   });
 }
 
+void FeedReceiver::set_rank(size_t rank) {
+  loop_.post([this, rank](Instant) { subscriber_.set_rank(rank); });
+}
+
 void FeedReceiver::request_stop() {
   is_stop_requested_ = true;
   loop_.stop();
 }
 
-ExitStatus FeedReceiver::join() {
-  thread_.join();
-  if (std::ranges::any_of(destinations_, &Destination::has_failed)) return ExitStatus::kFailure;
-  return verdict_.is_final_refusal() ? ExitStatus::kRefused : ExitStatus::kSuccess;
+void FeedReceiver::join() {
+  request_stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+Verdict FeedReceiver::get_verdict() const {
+  const std::lock_guard lock(verdict_mutex_);
+  return verdict_;
 }
 
 void FeedReceiver::receive_feed() {
@@ -74,46 +125,29 @@ void FeedReceiver::receive_feed() {
 
 Instant FeedReceiver::poll_outputs(Instant now) {
   Instant deadline = kNever;
-  for (Destination& destination : destinations_) {
-    if (destination.has_failed) continue;
-    deadline = std::min(deadline, destination.delivery.poll(now));
-    if (destination.delivery.get_result()) continue;
-    destination.delivery.finish(now);
-    record_failure(destination, destination.delivery.get_result().error());
+  size_t failed_count = 0;
+  for (Entry& entry : entries_) {
+    deadline = std::min(deadline, entry.destination->poll(now, subscriber_.get_feed()));
+    if (entry.destination->has_ended() && !std::exchange(entry.is_end_reported, true)) on_change_();
+    failed_count += entry.destination->has_failed() ? 1 : 0;
   }
-  if (std::ranges::all_of(destinations_, &Destination::has_failed)) loop_.stop();
-  if (destinations_.size() > 1) loss_counter_.review(now, list_output_losses());
+  if (failed_count > 0 && failed_count == entries_.size()) loop_.stop();
+  if (entries_.size() > 1) loss_counter_.review(now, list_output_losses());
   return deadline;
 }
 
+// Finishing one output blocks, so all are flushed first.
 void FeedReceiver::finish_outputs() {
-  for_each_delivery([](Delivery& delivery) { delivery.flush_queue(read_monotonic_clock()); });
-  for (Destination& destination : destinations_) {
-    if (destination.has_failed) continue;
-    destination.delivery.finish(read_monotonic_clock());
-    if (const Result<>& written = destination.delivery.get_result(); !written)
-      record_failure(destination, written.error());
-  }
-}
-
-void FeedReceiver::record_failure(Destination& destination, const Error& error) {
-  destination.has_failed = true;
-  destination.events.write_event("output_failed", {{"reason", error.message}});
-  report_failure(ExitStatus::kFailure, {destination.log_prefix + error.message});
+  for_each_delivery(false, [](Delivery& delivery) { delivery.flush_queue(read_monotonic_clock()); });
+  for (const Entry& entry : entries_) entry.destination->finish_output(read_monotonic_clock());
 }
 
 FeedSample FeedReceiver::create_sample(Instant now) {
   FeedSample sample;
-  uint64_t missed_count = 0;
-  for (const Destination& destination : destinations_) {
-    const DeliveryCounters& counters = sample.counters[destination.index] = destination.delivery.get_counters();
-    missed_count += counters.gap_packets + counters.dropped_packets;
-    if (destination.has_failed) sample.problems.push_back(fmt::format("output {} has failed", destination.index));
-    if (now - destination.unread_time < kGapMemory)
-      sample.problems.push_back(fmt::format("output {} has no receiver", destination.index));
-  }
+  for (const Entry& entry : entries_)
+    sample.destinations[entry.id] = {entry.destination->get_counters(), now - entry.unread_time < kGapMemory};
   sample.interim_report = subscriber_.create_interim_report();
-  if (std::exchange(missed_count_, missed_count) != missed_count) gap_time_ = now;
+  if (const uint64_t count = count_missed_packets(); std::exchange(missed_count_, count) != count) gap_time_ = now;
   if (verdict_.decision != Decision::kAccepted)
     sample.problems.push_back("the subscription is not accepted: " + verdict_.reason);
   if (now - gap_time_ < kGapMemory) sample.problems.emplace_back("the output has just missed packets");
@@ -121,18 +155,31 @@ FeedSample FeedReceiver::create_sample(Instant now) {
   return sample;
 }
 
+uint64_t FeedReceiver::count_missed_packets() const {
+  uint64_t count = 0;
+  for (const Entry& entry : entries_)
+    count += entry.destination->get_counters().gap_packets + entry.destination->get_counters().dropped_packets;
+  return count;
+}
+
 template <class Function>
-void FeedReceiver::for_each_delivery(const Function& function) {
-  for (Destination& destination : destinations_) {
-    if (!destination.has_failed) function(destination.delivery);
+void FeedReceiver::for_each_delivery(bool includes_waiting, const Function& function) {
+  for (const Entry& entry : entries_) {
+    Destination& destination = *entry.destination;
+    if (!destination.has_ended() && (includes_waiting || !destination.is_waiting()))
+      function(destination.get_delivery());
   }
 }
 
 void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
-  verdict_ = verdict;
+  {
+    const std::lock_guard lock(verdict_mutex_);
+    verdict_ = verdict;
+  }
   events_.write_verdict(feed_, verdict);
+  on_change_();
   if (verdict.is_final_refusal()) loop_.stop();
-  if (verdict.decision != Decision::kAccepted || watchdog_) return;
+  if (verdict.decision != Decision::kAccepted || was_accepted_.exchange(true)) return;
   // Only now, because the first handshakes would hold a core against the releases of other subscribers.
   spdlog::info("feed \"{}\" is released at {} priority", feed_, request_real_time_priority() ? "real-time" : "normal");
   watchdog_.emplace(loop_.get_sleep_state(), [this] { loop_.post([](Instant) {}); });
@@ -140,83 +187,85 @@ void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
 
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                               const MediaKey& key) {
-  const auto count_bytes = [&](size_t packet_count) {
+  const auto count_bytes = [](std::span<const Packet* const> part) {
     uint64_t byte_count = 0;
-    for (const Packet* packet : packets.first(packet_count)) byte_count += packet->get_payload_size();
+    for (const Packet* packet : part) byte_count += packet->get_payload_size();
     return byte_count;
   };
-  absl::InlinedVector<size_t, 4> unread_counts;
+  has_released_ = true;
+  absl::InlinedVector<std::span<const Packet* const>, 4> unread_parts;
   bool has_had_receiver = false;
-  for (Destination& destination : destinations_) {
-    const DeliveryCounters& counters = destination.delivery.get_counters();
+  for (Entry& entry : entries_) {
+    const DeliveryCounters& counters = entry.destination->get_counters();
     const uint64_t previous_count = counters.unread_packets;
-    if (destination.has_failed) {
-      destination.skipped_packets += packets.size();
-      destination.skipped_bytes += count_bytes(packets.size());
-    } else {
-      destination.delivery.on_release(now, deadline, packets, key);
+    if (entry.destination->has_failed()) {
+      entry.skipped_packets += packets.size();
+      entry.skipped_bytes += count_bytes(packets);
     }
-    unread_counts.push_back(std::min<size_t>(counters.unread_packets - previous_count, packets.size()));
+    const std::span<const Packet* const> part = entry.destination->release_packets(now, deadline, packets, key);
+    unread_parts.push_back(part.first(std::min<size_t>(counters.unread_packets - previous_count, part.size())));
     has_had_receiver |= counters.released_packets + counters.unwritten_packets > 0;
   }
-  auto unread_count = unread_counts.begin();
-  for (Destination& destination : destinations_) {
-    const size_t count = *unread_count++;
+  auto unread_part = unread_parts.begin();
+  for (Entry& entry : entries_) {
+    const std::span<const Packet* const> part = *unread_part++;
     // Beside another output, one that no receiver has used yet is a spare.
-    if (count == 0 || (has_had_receiver && destination.delivery.get_counters().released_packets == 0)) continue;
-    destination.unread_packets += count;
-    destination.unread_bytes += count_bytes(count);
-    destination.unread_time = now;
+    if (part.empty() || (has_had_receiver && entry.destination->get_counters().released_packets == 0)) continue;
+    entry.unread_packets += part.size();
+    entry.unread_bytes += count_bytes(part);
+    entry.unread_time = now;
   }
 }
 
 void FeedReceiver::on_gap(Instant now, EpochId epoch, SequenceRange range) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_gap(now, epoch, range); });
+  for_each_delivery(false, [&](Delivery& delivery) { delivery.on_gap(now, epoch, range); });
 }
 
 void FeedReceiver::on_late_packet(Duration lateness) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_late_packet(lateness); });
+  for_each_delivery(false, [&](Delivery& delivery) { delivery.on_late_packet(lateness); });
 }
 
 void FeedReceiver::on_epoch_join(JoinFlags flags) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_epoch_join(flags); });
+  for_each_delivery(false, [&](Delivery& delivery) { delivery.on_epoch_join(flags); });
 }
 
 void FeedReceiver::on_epoch_changed(Instant now, EpochId epoch) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_epoch_changed(now, epoch); });
+  for_each_delivery(false, [&](Delivery& delivery) { delivery.on_epoch_changed(now, epoch); });
 }
 
 void FeedReceiver::on_signal_changed(Instant now, bool has_signal) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_signal_changed(now, has_signal); });
+  has_signal_ = has_signal;
+  for_each_delivery(true, [&](Delivery& delivery) { delivery.on_signal_changed(now, has_signal); });
 }
 
 void FeedReceiver::on_source_changed(Instant now, bool is_silent) {
-  for_each_delivery([&](Delivery& delivery) { delivery.on_source_changed(now, is_silent); });
+  is_source_silent_ = is_silent;
+  for_each_delivery(true, [&](Delivery& delivery) { delivery.on_source_changed(now, is_silent); });
 }
 
 void FeedReceiver::on_suspended(Instant now, const std::string& reason) {
   suspension_reason_ = reason;
-  for_each_delivery([&](Delivery& delivery) { delivery.report_suspension(now, reason); });
+  for_each_delivery(true, [&](Delivery& delivery) { delivery.report_suspension(now, reason); });
 }
 
 void FeedReceiver::on_resumed(Instant /*now*/) {
   suspension_reason_.clear();
-  for_each_delivery([](Delivery& delivery) { delivery.report_resumption(); });
+  for_each_delivery(true, [](Delivery& delivery) { delivery.report_resumption(); });
 }
 
 absl::InlinedVector<OutputLosses, 4> FeedReceiver::list_output_losses() const {
   absl::InlinedVector<OutputLosses, 4> losses;
-  for (const Destination& destination : destinations_) {
-    const DeliveryCounters& counters = destination.delivery.get_counters();
-    const uint64_t lost_packets = counters.dropped_packets + destination.skipped_packets;
+  for (const Entry& entry : entries_) {
+    const DeliveryCounters& counters = entry.destination->get_counters();
+    const uint64_t lost_packets = counters.dropped_packets + entry.skipped_packets;
     // libsrt and librist report only how many packets they have given up.
     const uint64_t mean_bytes = counters.released_bytes / std::max<uint64_t>(counters.released_packets, 1);
     losses.push_back({.blocked_packets = counters.blocked_packets + lost_packets,
                       .late_packets = counters.late_packets,
-                      .unwritten_packets = counters.unwritten_packets + lost_packets + destination.unread_packets,
+                      .unwritten_packets = counters.unwritten_packets + lost_packets + entry.unread_packets,
                       .unwritten_bytes = counters.unwritten_bytes + counters.dropped_packets * mean_bytes +
-                                         destination.skipped_bytes + destination.unread_bytes,
-                      .unread_packets = destination.unread_packets});
+                                         entry.skipped_bytes + entry.unread_bytes,
+                      .unread_packets = entry.unread_packets});
   }
   return losses;
 }

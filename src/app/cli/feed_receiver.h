@@ -4,14 +4,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <list>
 #include <optional>
 #include <thread>
 
-#include "app/cli/client_setup.h"
-#include "app/cli/command.h"
 #include "app/cli/profile_reloader.h"
-#include "media/endpoints/delivery.h"
+#include "media/endpoints/destination.h"
 #include "operations/monitoring/node_monitor.h"
 #include "platform/client_network.h"
 #include "platform/thread_watchdog.h"
@@ -20,45 +17,70 @@
 
 namespace feedrelay {
 
-struct FeedSample {
-  std::map<size_t, DeliveryCounters> counters;  // By the index of the --output option.
-  std::vector<std::string> problems;
-  std::optional<UnsentReport> interim_report;
+struct DestinationSample {
+  DeliveryCounters counters;
+  bool lacks_receiver = false;
 };
 
-// Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed.
+struct FeedSample {
+  std::map<uint64_t, DestinationSample> destinations;  // By ID.
+  std::vector<std::string> problems;
+  std::optional<UnsentReport> interim_report;
+
+  DestinationSample find_destination(uint64_t id) const {
+    return destinations.contains(id) ? destinations.at(id) : DestinationSample{};
+  }
+};
+
+// Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed. Its owner
+// makes one call at a time.
 class FeedReceiver final : private SubscriberListener {
  public:
-  FeedReceiver(const ClientSetup& setup, SubscriberOptions options, std::unique_ptr<ClientNetwork> network);
+  struct Options {
+    SubscriberOptions subscriber;
+    bool finishes_outputs_at_end = false;  // Otherwise they stay open for another feed.
+    // Is called on the feed's thread after a verdict, the end of a destination, and the end of the feed.
+    std::function<void()> on_change;
+  };
 
-  // Both precede start. `index` is that of the --output option.
-  void add_output(size_t index, std::unique_ptr<Output> output, std::string log_prefix);
-  void attach_monitor(NodeMonitor& monitor);
+  // `monitor` has the feed's state for as long as the receiver exists.
+  FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
+               std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor);
+  ~FeedReceiver() override;
 
-  // Calls `on_end` on the new thread, after a final refusal, the failure of all outputs, or request_stop.
-  void start(std::function<void()> on_end);
-  // These two are callable from any thread. A feed that has ended ignores the update.
+  // Runs `task` while the feed's thread does nothing else, and returns afterwards. `task` must not block.
+  void run_task(const EventLoop::Callback& task);
+  // The feed's thread uses `destination` from the first call to the second.
+  void add_destination(Destination& destination, uint64_t id);
+  void remove_destination(Destination& destination);
+
+  // Does nothing the second time.
+  void start();
+  // A feed that has ended ignores both.
   void apply_profile(const ProfileUpdate& update);
-  bool has_ended() const { return has_ended_; }
+  void set_rank(size_t rank);
   void request_stop();
-  // Follows request_stop. The status is kFailure if any output has failed.
-  ExitStatus join();
+  // Stops the thread, and waits for it.
+  void join();
+
+  const std::string& get_feed_name() const { return feed_; }
+  // After a final refusal, the failure of all outputs, or request_stop.
+  bool has_ended() const { return has_ended_; }
+  Verdict get_verdict() const;
+  bool was_accepted() const { return was_accepted_; }
 
   // Before start, and after join.
   void add_unsent_report(const UnsentReport& report) { subscriber_.add_unsent_report(report); }
   const std::vector<UnsentReport>& get_unsent_reports() const { return subscriber_.get_unsent_reports(); }
 
-  // Callable from any thread, after attach_monitor.
-  FeedSample get_sample() const { return *sampler_->get_latest(); }
+  // Callable from any thread.
+  std::shared_ptr<const FeedSample> get_sample() const { return sampler_.get_latest(); }
 
  private:
-  struct Destination {
-    size_t index;
-    std::string log_prefix;
-    std::unique_ptr<Output> output;
-    EventWriter events;
-    Delivery delivery{*output, events};
-    bool has_failed = false;
+  struct Entry {
+    Destination* destination = nullptr;
+    uint64_t id = 0;
+    bool is_end_reported = false;
     // Released after the failure.
     uint64_t skipped_packets = 0;
     uint64_t skipped_bytes = 0;
@@ -66,22 +88,18 @@ class FeedReceiver final : private SubscriberListener {
     uint64_t unread_packets = 0;
     uint64_t unread_bytes = 0;
     Instant unread_time = kLongAgo;
-
-    Destination(size_t output_index, std::string prefix, std::unique_ptr<Output> opened_output, EventWriter writer)
-        : index(output_index),
-          log_prefix(std::move(prefix)),
-          output(std::move(opened_output)),
-          events(std::move(writer)) {}
   };
 
   void receive_feed();
   Instant poll_outputs(Instant now);
   void finish_outputs();
-  static void record_failure(Destination& destination, const Error& error);
+  void change_entries(const std::function<void()>& change);
   absl::InlinedVector<OutputLosses, 4> list_output_losses() const;
+  uint64_t count_missed_packets() const;
   FeedSample create_sample(Instant now);
+  // Unless `includes_waiting`, only for those that have started.
   template <class Function>
-  void for_each_delivery(const Function& function);
+  void for_each_delivery(bool includes_waiting, const Function& function);
 
   void on_verdict(Instant now, const Verdict& verdict) override;
   void write_released_packets(Instant now) override { poll_outputs(now); }
@@ -97,21 +115,29 @@ class FeedReceiver final : private SubscriberListener {
   OutputLosses get_output_losses() const override;
   uint32_t get_host_id() const override { return host_id_; }
 
-  std::string feed_;
+  const std::string feed_;
+  const bool finishes_outputs_at_end_;
+  const std::function<void()> on_change_;
   uint32_t host_id_ = static_cast<uint32_t>(read_monotonic_clock_id());
   EventWriter events_;
   std::unique_ptr<ClientNetwork> network_;
+  NodeMonitor& monitor_;
   EventLoop loop_;
-  std::list<Destination> destinations_;
+  std::vector<Entry> entries_;
   OutputLossCounter loss_counter_;
+  mutable std::mutex verdict_mutex_;  // Guards writes to verdict_, and reads on other threads.
   Verdict verdict_{Decision::kQueued, "no answer yet"};
   std::string suspension_reason_;
+  bool has_released_ = false;
+  bool has_signal_ = true;
+  bool is_source_silent_ = false;
   uint64_t missed_count_ = 0;  // At the last sample.
   Instant gap_time_ = kLongAgo;
   Subscriber subscriber_;
-  std::optional<Sampler<FeedSample>> sampler_;
+  Sampler<FeedSample> sampler_;
   std::optional<ThreadWatchdog> watchdog_;
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<bool> was_accepted_ = false;
   std::atomic<bool> has_ended_ = false;
   std::thread thread_;
 };

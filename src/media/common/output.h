@@ -34,6 +34,8 @@ class Output {
   virtual void describe_payloads(std::span<const PacketHeader> /*headers*/) {}
   // The subscription has a gap of `packet_count` packets before the next write.
   virtual void describe_gap(uint64_t /*packet_count*/) {}
+  // The next write is of another feed.
+  virtual void describe_switch() {}
   // Returns how many of the first `payloads` were taken. The rest may be offered again. An error is permanent.
   // An output with a live receiver takes none after `deadline`.
   virtual Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) = 0;

@@ -150,6 +150,10 @@ class RtpOutput final : public Output {
   bool is_connected(Instant now) override { return udp_output_->is_connected(now); }
   void describe_payloads(std::span<const PacketHeader> headers) override { headers_ = headers; }
   void describe_gap(uint64_t packet_count) override { numbering_.skip_packets(packet_count); }
+  void describe_switch() override {
+    numbering_ = {};
+    is_switching_ = true;
+  }
   std::optional<RtpDiscontinuity> take_rtp_discontinuity() override { return numbering_.take_discontinuity(); }
 
   Result<size_t> write(Instant now, Instant deadline, std::span<const Bytes> payloads) override {
@@ -166,23 +170,47 @@ class RtpOutput final : public Output {
         rtp_set_timestamp(buffer.data(), to_rtp_timestamp(now.time_since_epoch()));
         rtp_set_int_ssrc(buffer.data(), source_id_);
       } else {
-        rtp_set_seqnum(buffer.data(), numbering_.assign_sequence(headers[index]));
+        const Numbers numbers = assign_numbers(headers[index]);
+        rtp_set_seqnum(buffer.data(), numbers.sequence);
         rtp_set_timestamp(buffer.data(), to_rtp_timestamp(headers[index].timestamp.time_since_epoch()));
-        rtp_set_int_ssrc(buffer.data(), get_rtp_source_id(source_id_, headers[index].epoch));
+        rtp_set_int_ssrc(buffer.data(), numbers.source_id);
       }
       buffer.insert(buffer.end(), payloads[index].begin(), payloads[index].end());
       datagrams_.emplace_back(buffer);
     }
     Result<size_t> count = udp_output_->write(now, deadline, datagrams_);
     next_sequence_ += count.value_or(0);
+    if (count.value_or(0) > 0) {
+      const uint8_t* last_header = buffers_[*count - 1].data();
+      last_numbers_ = {rtp_get_seqnum(last_header), rtp_get_int_ssrc(last_header)};
+    }
     return count;
   }
 
  private:
+  struct Numbers {
+    uint16_t sequence = 0;
+    uint32_t source_id = 0;
+  };
+
+  // After a switch, the numbers continue those of the previous feed. At a jump, ffmpeg would discard up to 32,768
+  // packets.
+  Numbers assign_numbers(const PacketHeader& header) {
+    const uint16_t sequence = numbering_.assign_sequence(header);
+    if (std::exchange(is_switching_, false) && last_numbers_) {
+      sequence_offset_ = static_cast<uint16_t>(last_numbers_->sequence + 1 - sequence);
+      source_id_ = last_numbers_->source_id ^ get_rtp_source_id(0, header.epoch);
+    }
+    return {static_cast<uint16_t>(sequence + sequence_offset_), get_rtp_source_id(source_id_, header.epoch)};
+  }
+
   std::unique_ptr<Output> udp_output_;
   uint32_t source_id_;
   std::span<const PacketHeader> headers_;
   RtpNumbering numbering_;
+  std::optional<Numbers> last_numbers_;
+  uint16_t sequence_offset_ = 0;
+  bool is_switching_ = false;
   uint64_t next_sequence_ = Random::draw_system_seed();  // For payloads without headers.
   std::vector<Buffer> buffers_;
   std::vector<Bytes> datagrams_;

@@ -69,6 +69,12 @@ uint32_t get_line_number(const TomlEntry& entry) {
   return entry.node != nullptr ? entry.node->source().begin.line : get_line_number(*entry.parent);
 }
 
+std::string describe_location(const TomlEntry& entry) {
+  const std::string key_path = get_key_path(entry);
+  return fmt::format("{}:{}{}{}", entry.document->file_name, get_line_number(entry), key_path.empty() ? "" : ": ",
+                     key_path);
+}
+
 void reject_type(const TomlValue& value, const toml::node* node, std::string_view expected) {
   if (node == nullptr) return value.reject(fmt::format("missing key; expected {}", expected));
   std::ostringstream type;
@@ -185,6 +191,8 @@ size_t TomlValue::get_choice(std::span<const std::string_view> choices) const {
   return 0;
 }
 
+std::string TomlValue::describe_location() const { return feedrelay::describe_location(*entry_); }
+
 void TomlValue::reject(std::string_view cause) const {
   State& document = *entry_->document;
   if (document.rejected_entry != nullptr) return;
@@ -221,9 +229,7 @@ Result<> TomlDocument::finish() const {
     if (unknown.key != nullptr) return tl::unexpected(describe_unknown_key(*state_, unknown));
     return {};
   }
-  const std::string key_path = get_key_path(*rejected);
-  std::string message = fmt::format("{}:{}: {}{}{}", state_->file_name, get_line_number(*rejected), key_path,
-                                    key_path.empty() ? "" : ": ", state_->rejection_cause);
+  std::string message = fmt::format("{}: {}", describe_location(*rejected), state_->rejection_cause);
   // A misspelled key is the usual cause of a missing one.
   if (rejected->node == nullptr && unknown.key != nullptr) {
     message += "; also " + describe_unknown_key(*state_, unknown).message;

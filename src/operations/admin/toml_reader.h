@@ -39,6 +39,8 @@ class TomlValue {
   // The index of the string among `choices`, ignoring letter case.
   size_t get_choice(std::span<const std::string_view> choices) const;
 
+  // "FILE:LINE: KEY", as an error at this value begins.
+  std::string describe_location() const;
   // Records an error at this value, or at its table if it is absent.
   void reject(std::string_view cause) const;
   // Returns the value of `result`, or records its error at this value.

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <microhttpd.h>
+#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -26,6 +27,7 @@ constexpr unsigned kIdleTimeoutSeconds = 10;
 // For a response whose parts wait for a disk.
 constexpr unsigned kRecordTimeoutSeconds = 300;
 constexpr size_t kStreamBlockBytes = 32 << 10;
+constexpr size_t kMaxRequestBodyBytes = 1 << 20;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kJson = "application/json";
 
@@ -129,7 +131,8 @@ Response create_response(AdminServer::Context& context, MHD_Connection* connecti
                          std::string_view path) {
   const AdminOptions& options = context.options;
   if (method != "GET" && method != "HEAD") {
-    return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText, "only GET and HEAD are allowed\n"};
+    return {MHD_HTTP_METHOD_NOT_ALLOWED, kPlainText,
+            "only GET and HEAD are allowed, except for /outputs of `subscribe --outputs --admin-token-file`\n"};
   }
   const bool names_holders = path == "/records" || path == "/report" || path == "/network" || path == "/versions";
   if (names_holders && is_loopback(options.address) && !is_local_host_name(connection)) {
@@ -152,12 +155,60 @@ Response create_response(AdminServer::Context& context, MHD_Connection* connecti
       "not found; every process serves /metrics, /status and /health, and a gateway also /, /network and /report\n"};
 }
 
-MHD_Result handle_request(void* context, MHD_Connection* connection, const char* path, const char* method,
-                          const char* /*version*/, const char* /*upload*/, size_t* /*upload_size*/, void** /*state*/) {
-  Response response = create_response(*static_cast<AdminServer::Context*>(context), connection, method, path);
+bool is_control_path(const AdminOptions& options, std::string_view path) {
+  return options.control && (path == options.control->path || path.starts_with(options.control->path + "/"));
+}
+
+// RFC 6750, section 2.1.
+bool has_token(MHD_Connection* connection, const std::string& token) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const char* header = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, MHD_HTTP_HEADER_AUTHORIZATION);
+  return header != nullptr && std::strlen(header) == kScheme.size() + token.size() &&
+         strncasecmp(header, kScheme.data(), kScheme.size()) == 0 &&
+         CRYPTO_memcmp(header + kScheme.size(), token.data(), token.size()) == 0;
+}
+
+// The server calls with the headers, then with each part of the body, and then without one. Returns nothing until that
+// last call. `body` is null in the first.
+std::optional<Response> continue_control_request(const ControlApi& api, MHD_Connection* connection,
+                                                 ControlRequest request, std::string_view part, void*& body) {
+  if (body == nullptr) {
+    if (!has_token(connection, api.token))
+      return Response{MHD_HTTP_UNAUTHORIZED, kJson, R"({"error":"expected the header Authorization: Bearer TOKEN"})"};
+    body = new std::string;
+    return std::nullopt;
+  }
+  std::string& text = *static_cast<std::string*>(body);
+  if (!part.empty()) {
+    if (text.size() <= kMaxRequestBodyBytes) text += part;
+    return std::nullopt;
+  }
+  if (text.size() > kMaxRequestBodyBytes)
+    return Response{MHD_HTTP_CONTENT_TOO_LARGE, kJson, R"({"error":"the body exceeds 1 MiB"})"};
+  request.body = std::move(text);
+  ControlResponse response = api.handle_request(request);
+  return Response{response.status_code, kJson, std::move(response.json_body)};
+}
+
+void delete_request_body(void* /*context*/, MHD_Connection* /*connection*/, void** body,
+                         MHD_RequestTerminationCode /*reason*/) {
+  delete static_cast<std::string*>(std::exchange(*body, nullptr));
+}
+
+MHD_Result handle_request(void* server_context, MHD_Connection* connection, const char* path, const char* method,
+                          const char* /*version*/, const char* upload, size_t* upload_size, void** body) {
+  AdminServer::Context& context = *static_cast<AdminServer::Context*>(server_context);
+  const bool is_control = is_control_path(context.options, path);
+  std::optional<Response> answer = is_control
+                                       ? continue_control_request(*context.options.control, connection, {method, path},
+                                                                  {upload, std::exchange(*upload_size, 0)}, *body)
+                                       : create_response(context, connection, method, path);
+  if (!answer) return MHD_YES;
+  Response& response = *answer;
   MHD_Response* reply = create_reply(response);
   MHD_add_response_header(reply, "Content-Type", response.content_type);
-  MHD_add_response_header(reply, "Allow", "GET, HEAD");
+  MHD_add_response_header(reply, "Allow", is_control ? "GET, HEAD, PUT, DELETE" : "GET, HEAD");
+  if (response.status_code == MHD_HTTP_UNAUTHORIZED) MHD_add_response_header(reply, "WWW-Authenticate", "Bearer");
   MHD_add_response_header(reply, "Cache-Control", "no-store");
   MHD_add_response_header(reply, "X-Content-Type-Options", "nosniff");
   MHD_add_response_header(reply, "Content-Security-Policy", "default-src 'self'");
@@ -185,6 +236,7 @@ Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminOptions options) {
                          (address.is_ipv4() ? 0 : MHD_USE_DUAL_STACK);
   server->daemon_ = MHD_start_daemon(flags, address.port, nullptr, nullptr, handle_request, &server->context_,  //
                                      MHD_OPTION_SOCK_ADDR, &native.generic,                                     //
+                                     MHD_OPTION_NOTIFY_COMPLETED, delete_request_body, nullptr,                 //
                                      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                          //
                                      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds, MHD_OPTION_END);
   if (server->daemon_ == nullptr) {

@@ -1,5 +1,6 @@
-// The read-only HTTP interface of a node or client: /metrics, /status and /health, on a gateway or archive /records and
+// The HTTP interface of a node or client: /metrics, /status and /health, on a gateway or archive /records and
 // /report, and on a gateway /network, /versions and the dashboard. docs/monitoring.md describes them.
+// It is read-only, except for a ControlApi.
 #pragma once
 
 #include <functional>
@@ -22,6 +23,24 @@ namespace feedrelay {
 // Returns the next part of a response, which may be empty, or null after the last.
 using BodyReader = std::function<std::optional<Buffer>()>;
 
+struct ControlRequest {
+  std::string method;
+  std::string path;  // Percent-decoded.
+  std::string body;
+};
+
+struct ControlResponse {
+  unsigned status_code = 0;
+  std::string json_body;
+};
+
+// Takes every request for `path` and below that has the header "Authorization: Bearer `token`".
+struct ControlApi {
+  std::string path;
+  std::string token;
+  std::function<ControlResponse(const ControlRequest& request)> handle_request;
+};
+
 // The callbacks run on the threads of the server's connections, the first three one at a time. They read other threads'
 // state through a Sampler or a NodeMonitor.
 struct AdminOptions {
@@ -34,6 +53,7 @@ struct AdminOptions {
   // Gateways and archives only.
   std::function<BodyReader(const RecordQuery& query)> encode_records;
   std::function<Result<std::string>(const RecordQuery& query, const RowSelection& selection)> format_report;
+  std::optional<ControlApi> control;
 };
 
 // The node's admin_address. By default, loopback with the port number of its first UDP address.

@@ -148,23 +148,39 @@ std::vector<std::string> find_problems(Instant now, const NodeSample& sample) {
 
 void NodeMonitor::add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
                              std::function<void(const NodeSample& sample)> on_sample) {
-  workers_.emplace_back(loop, [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
-                               history = RateHistory(), states = StateHistory(), is_first = true](Instant now) mutable {
-    const double measured_fraction = loop.measure_busy_fraction(now);
-    // The time before the first sample is start-up, not load.
-    const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
-    NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
-    history.compute_rates(sample);
-    states.add_durations(sample);
-    if (on_sample) on_sample(sample);
-    return sample;
-  });
+  auto sampler = std::make_unique<Sampler<NodeSample>>(
+      loop, [&loop, &network, get_status = std::move(get_status), on_sample = std::move(on_sample),
+             history = RateHistory(), states = StateHistory(), is_first = true](Instant now) mutable {
+        const double measured_fraction = loop.measure_busy_fraction(now);
+        // The time before the first sample is start-up, not load.
+        const double busy_fraction = std::exchange(is_first, false) ? 0 : measured_fraction;
+        NodeSample sample{now, get_status(now), network.read_counters(), {busy_fraction}};
+        history.compute_rates(sample);
+        states.add_durations(sample);
+        if (on_sample) on_sample(sample);
+        return sample;
+      });
+  const std::lock_guard lock(worker_mutex_);
+  workers_.emplace_back(&loop, std::move(sampler));
+}
+
+void NodeMonitor::remove_worker(const EventLoop& loop) {
+  const std::lock_guard lock(worker_mutex_);
+  workers_.remove_if([&](const auto& worker) { return worker.first == &loop; });
+}
+
+std::vector<std::shared_ptr<const NodeSample>> NodeMonitor::list_worker_samples() const {
+  std::vector<std::shared_ptr<const NodeSample>> samples;
+  const std::lock_guard lock(worker_mutex_);
+  for (const auto& [loop, sampler] : workers_) samples.push_back(sampler->get_latest());
+  return samples;
 }
 
 NodeSample NodeMonitor::get_sample() const {
-  NodeSample total = *workers_.front().get_latest();
-  for (auto worker = std::next(workers_.begin()); worker != workers_.end(); ++worker) {
-    const std::shared_ptr<const NodeSample> sample = worker->get_latest();
+  const std::vector<std::shared_ptr<const NodeSample>> samples = list_worker_samples();
+  if (samples.empty()) return {.time = read_monotonic_clock()};
+  NodeSample total = *samples.front();
+  for (const std::shared_ptr<const NodeSample>& sample : std::span(samples).subspan(1)) {
     merge_sample(total, *sample);
     if (!has_feed_per_worker_) continue;
     total.status.feeds.insert(total.status.feeds.end(), sample->status.feeds.begin(), sample->status.feeds.end());

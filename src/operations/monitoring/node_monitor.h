@@ -51,9 +51,11 @@ class NodeMonitor {
   explicit NodeMonitor(bool has_feed_per_worker = false) : has_feed_per_worker_(has_feed_per_worker) {}
 
   // Calls `get_status`, and `on_sample` if set, now and then on `loop` every kSampleInterval. The monitor owns the
-  // loop's busy fraction measurement. Add all workers before any other thread uses the monitor.
+  // loop's busy fraction measurement. `loop` must not run yet.
   void add_worker(EventLoop& loop, const UdpNetwork& network, StatusFunction get_status,
                   std::function<void(const NodeSample& sample)> on_sample = {});
+  // `loop` must have stopped.
+  void remove_worker(const EventLoop& loop);
 
   // These three are callable from any thread.
   void set_off_air_feeds(std::set<std::string> feeds);
@@ -64,8 +66,11 @@ class NodeMonitor {
   void write_status(StatusReport& report) const;
 
  private:
+  std::vector<std::shared_ptr<const NodeSample>> list_worker_samples() const;
+
   bool has_feed_per_worker_;
-  std::list<Sampler<NodeSample>> workers_;
+  mutable std::mutex worker_mutex_;
+  std::list<std::pair<const EventLoop*, std::unique_ptr<Sampler<NodeSample>>>> workers_;
   mutable std::mutex off_air_mutex_;
   bool is_relay_ = false;  // Only a relay is told which feeds are off air. A client is unhealthy until packets arrive.
   std::set<std::string> off_air_feeds_;

@@ -8,10 +8,17 @@ namespace {
 // Outputs that lose the same packet report that within this time of each other.
 constexpr Duration kEpisodeTimeout = 1s;
 
+uint64_t count_losses(std::span<const OutputLosses> totals) {
+  uint64_t loss_count = 0;
+  for (const OutputLosses& total : totals)
+    loss_count += total.blocked_packets + total.late_packets + total.unread_packets;
+  return loss_count;
+}
+
 }  // namespace
 
 OutputLosses OutputLossCounter::combine_losses(std::span<const OutputLosses> totals) const {
-  OutputLosses combined;
+  OutputLosses combined = totals.empty() ? combined_baseline_ : OutputLosses{};
   for (const auto field :
        {&OutputLosses::blocked_packets, &OutputLosses::late_packets, &OutputLosses::unwritten_packets,
         &OutputLosses::unwritten_bytes, &OutputLosses::unread_packets}) {
@@ -25,13 +32,15 @@ OutputLosses OutputLossCounter::combine_losses(std::span<const OutputLosses> tot
 }
 
 void OutputLossCounter::review(Instant now, std::span<const OutputLosses> totals) {
-  uint64_t loss_count = 0;
-  for (const OutputLosses& total : totals)
-    loss_count += total.blocked_packets + total.late_packets + total.unread_packets;
+  const uint64_t loss_count = count_losses(totals);
   if (std::exchange(loss_count_, loss_count) != loss_count) episode_end_ = now + kEpisodeTimeout;
-  if (now < episode_end_) return;
+  if (now >= episode_end_) begin_episode(combine_losses(totals), totals);
+}
+
+void OutputLossCounter::begin_episode(const OutputLosses& combined, std::span<const OutputLosses> totals) {
+  loss_count_ = count_losses(totals);
   episode_end_ = kNever;
-  combined_baseline_ = combine_losses(totals);
+  combined_baseline_ = combined;
   baselines_.assign(totals.begin(), totals.end());
 }
 

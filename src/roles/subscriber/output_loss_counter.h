@@ -13,6 +13,8 @@ class OutputLossCounter {
   OutputLosses combine_losses(std::span<const OutputLosses> totals) const;
   // Call it several times a second. It begins the next episode once no output has lost a packet for a while.
   void review(Instant now, std::span<const OutputLosses> totals);
+  // Call it when outputs are added or removed, with the result of combine_losses before that and the `totals` after it.
+  void begin_episode(const OutputLosses& combined, std::span<const OutputLosses> totals);
 
  private:
   // At the start of the episode.

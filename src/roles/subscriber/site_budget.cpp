@@ -39,7 +39,7 @@ DataRate get_need(const SiteBudget::Usage& usage, Duration slack, Duration delay
 
 }  // namespace
 
-SiteBudget::Member::Member(std::shared_ptr<SiteBudget> site, size_t rank) : site_(std::move(site)) {
+SiteBudget::Member::Member(std::shared_ptr<SiteBudget> site, size_t rank) : site_(std::move(site)), rank_(rank) {
   const std::lock_guard lock(site_->mutex_);
   const auto next = std::ranges::find_if(site_->entries_, [&](const Entry& entry) { return entry.rank > rank; });
   entry_ = site_->entries_.insert(next, {.rank = rank});
@@ -60,6 +60,8 @@ void SiteBudget::Member::add_lateness(Instant now, Duration lateness) {
 void SiteBudget::Member::update(Instant now, const Usage& usage, Duration delay) {
   const std::unique_lock lock(site_->mutex_, std::try_to_lock);
   if (!lock) return;
+  if (std::exchange(entry_->rank, rank_) != rank_)
+    site_->entries_.sort([](const Entry& left, const Entry& right) { return left.rank < right.rank; });
   const double elapsed = to_seconds(std::clamp<Duration>(now - entry_->update_time, 1ns, 1h));
   const double weight = -std::expm1(-elapsed / to_seconds(get_horizon(delay) * 5 / 8));
   const DataRate rate{static_cast<double>(std::exchange(received_bytes_, 0)) / elapsed};

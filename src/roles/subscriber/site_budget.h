@@ -114,6 +114,8 @@ class SiteBudget::Member {
   Member(const Member&) = delete;
   Member& operator=(const Member&) = delete;
 
+  // Takes effect in the next update.
+  void set_rank(size_t rank) { rank_ = rank; }
   // Of packets that were new and on time.
   void add_received_bytes(size_t count) {
     received_bytes_ += count;
@@ -128,6 +130,7 @@ class SiteBudget::Member {
 
  private:
   std::shared_ptr<SiteBudget> site_;
+  size_t rank_;
   std::list<Entry>::iterator entry_;
   Decision decision_;
   // Since the last update.

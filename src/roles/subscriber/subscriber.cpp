@@ -111,6 +111,10 @@ class Subscriber::State final : public SubscriberHost {
 
   const Feed& get_feed() const { return feed_; }
 
+  void set_rank(size_t rank) {
+    if (site_) site_->set_rank(rank);
+  }
+
   ReportResender& get_resender() { return resender_; }
 
   void replace_gateways(Instant now, std::vector<NodeContact> gateways) {
@@ -616,6 +620,8 @@ Subscriber::Subscriber(const Environment& environment, SubscriberOptions options
 Subscriber::~Subscriber() = default;
 
 std::optional<UnsentReport> Subscriber::create_interim_report() const { return state_->create_interim_report(); }
+void Subscriber::set_rank(size_t rank) { state_->set_rank(rank); }
+const Feed& Subscriber::get_feed() const { return state_->get_feed(); }
 void Subscriber::close() { state_->close(); }
 void Subscriber::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
   state_->replace_gateways(now, std::move(gateways));

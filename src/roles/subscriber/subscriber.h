@@ -51,6 +51,10 @@ class Subscriber final : public Node {
   // Connects again with `credentials`, which must name the same holder. This is a failover: the subscription keeps its
   // admission, its releases and its delivery records.
   void replace_credentials(Instant now, Credentials credentials);
+  // Replaces SubscriberOptions::rank.
+  void set_rank(size_t rank);
+  // Holds the packets that are released next.
+  const Feed& get_feed() const;
   // What would be lost if the process died now: its spans, if no edge is reachable or no gateway acknowledges them.
   std::optional<UnsentReport> create_interim_report() const;
   // Tells the edges that the subscription has ended.

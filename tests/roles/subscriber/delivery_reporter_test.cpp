@@ -388,5 +388,13 @@ TEST(OutputLossCounter, CountsTheWorstOutputOfEachEpisode) {
   EXPECT_EQ(counter.combine_losses(totals).unwritten_packets, 110);
 }
 
+TEST(OutputLossCounter, KeepsTheLossesOfARemovedOutputAndCountsThoseOfAnAddedOne) {
+  OutputLossCounter counter;
+  counter.begin_episode(counter.combine_losses(std::array{OutputLosses{.blocked_packets = 100}}), {});
+  EXPECT_EQ(counter.combine_losses({}).blocked_packets, 100);
+  counter.begin_episode(counter.combine_losses({}), std::array{OutputLosses{}});
+  EXPECT_EQ(counter.combine_losses(std::array{OutputLosses{.blocked_packets = 5}}).blocked_packets, 105);
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -1,0 +1,358 @@
+#include "app/cli/site.h"
+
+#include <spdlog/spdlog.h>
+
+#include "app/cli/delivery_status.h"
+#include "control/admission/protocol/admission_policy.h"
+#include "operations/monitoring/uplink_report.h"
+
+namespace feedrelay {
+namespace {
+
+// For an output that leaves its feed before the next one is admitted: the time to reach a picture boundary.
+constexpr Duration kEarlyEndTime = 200ms;
+
+}  // namespace
+
+Site::Site(const ClientSetup& setup, Options options)
+    : options_(std::move(options)),
+      interfaces_(setup.interfaces),
+      events_(setup.events),
+      budget_(options_.has_budget ? std::make_shared<SiteBudget>() : nullptr),
+      credentials_(setup.credentials),
+      gateways_(setup.profile.gateways) {}
+
+// The receivers use the destinations.
+Site::~Site() { subscriptions_.clear(); }
+
+std::vector<OpenOutput> Site::list_reusable_outputs() {
+  std::list<std::future<void>> removals;  // Their destructors wait, after that of `lock`.
+  const std::lock_guard lock(mutex_);
+  removals.swap(removals_);
+  std::vector<OpenOutput> outputs;
+  for (const SiteOutput& output : outputs_) {
+    if (!output.has_failed()) outputs.push_back({output.spec, output.url, output.output});
+  }
+  return outputs;
+}
+
+void Site::set_outputs(std::vector<OpenOutput> outputs) {
+  const std::lock_guard lock(mutex_);
+  has_run_ |= std::exchange(has_outputs_, true);
+  remove_ended_subscriptions();
+  const auto write_event = [&](const char* name, const SiteOutput& output) {
+    if (options_.has_named_outputs) create_label(output, output.spec.feed).events.write_event(name);
+  };
+  std::vector<SiteOutput> previous_outputs = std::exchange(outputs_, {});
+  for (SiteOutput& previous : previous_outputs) {
+    const auto kept = std::ranges::find(outputs, previous.output, &OpenOutput::output);
+    if (kept == outputs.end()) {
+      remove_output(previous);
+    } else if (kept->spec.name != previous.spec.name) {
+      write_event("output_removed", previous);
+    }
+  }
+  for (OpenOutput& opened : outputs) {
+    const auto previous = std::ranges::find(previous_outputs, opened.output, &SiteOutput::output);
+    const bool is_new = previous == previous_outputs.end();
+    const bool is_renamed = !is_new && previous->spec.name != opened.spec.name;
+    SiteOutput& output = outputs_.emplace_back(is_new ? SiteOutput{} : std::move(*previous));
+    static_cast<OpenOutput&>(output) = std::move(opened);
+    if (is_new || is_renamed) write_event("output_added", output);
+    if (is_new) output.last_feed = output.spec.feed;
+    if (is_renamed) relabel_output(output);
+  }
+  update_outputs();
+}
+
+void Site::review_outputs() {
+  const std::lock_guard lock(mutex_);
+  update_outputs();
+}
+
+void Site::update_outputs() {
+  network_error_.reset();
+  for (SiteOutput& output : outputs_) update_output(output);
+  make_room_for_switches();
+  update_subscriptions();
+  removals_.remove_if([](const auto& removal) { return removal.wait_for(0s) == std::future_status::ready; });
+}
+
+void Site::update_output(SiteOutput& output) {
+  if (output.next && output.has_failed()) detach_output(output, output.next);
+  if (output.has_failed()) return;
+  if (output.next && output.next->receiver->get_feed_name() != output.spec.feed && output.handover->cancel_switch())
+    detach_output(output, output.next);
+  if (output.next && (output.handover->is_released() || output.current->receiver->has_ended())) {
+    detach_output(output, output.current);
+    output.current.swap(output.next);
+  }
+  if (output.next || (output.current && output.current->receiver->get_feed_name() == output.spec.feed)) return;
+
+  FeedReceiver* const receiver = find_or_add_receiver(output.spec.feed);
+  if (receiver == nullptr) return;
+  if (output.current && output.current->receiver->has_ended()) detach_output(output, output.current);
+  spdlog::info("subscribing to feed \"{}\" for {}", output.spec.feed, output.url.to_string());
+  output.handover = output.current ? std::make_shared<OutputHandover>() : nullptr;
+  if (output.current) {
+    output.current->receiver->run_task([&](Instant) {
+      if (!output.current->destination->is_waiting()) output.last_feed = output.current->receiver->get_feed_name();
+      output.current->destination->hand_over(output.handover);
+    });
+  }
+  (output.current ? output.next : output.current) = attach_output(output, *receiver);
+}
+
+// A switch needs two subscriptions for a moment. If the grant has no room for the second, the first ends early.
+void Site::make_room_for_switches() {
+  const auto exceeds_limit = [](const SiteOutput& output) {
+    return output.next && output.next->receiver->get_verdict().reason == get_reason_name(Denial::kSubscriptionLimit);
+  };
+  for (const SiteOutput& output : outputs_) {
+    if (!exceeds_limit(output)) continue;
+    const bool is_feed_needed = std::ranges::any_of(outputs_, [&](const SiteOutput& other) {
+      return other.spec.feed == output.current->receiver->get_feed_name();
+    });
+    if (!is_feed_needed) output.handover->schedule_switch(read_monotonic_clock() + kEarlyEndTime);
+  }
+}
+
+// A feed that outputs only leave has the lowest rank.
+void Site::update_subscriptions() {
+  std::map<const FeedReceiver*, size_t> ranks;
+  for (size_t index = 0; index < outputs_.size(); ++index) {
+    for (const auto* attachment : {&outputs_[index].current, &outputs_[index].next}) {
+      if (!*attachment) continue;
+      const FeedReceiver* const receiver = (*attachment)->receiver;
+      size_t& rank = ranks.try_emplace(receiver, SIZE_MAX).first->second;
+      if (receiver->get_feed_name() == outputs_[index].spec.feed) rank = std::min(rank, index);
+    }
+  }
+  for (auto position = subscriptions_.begin(); position != subscriptions_.end();) {
+    FeedReceiver& receiver = *position->second.receiver;
+    has_run_ |= receiver.was_accepted();
+    if (ranks.contains(&receiver)) {
+      ++position;
+      continue;
+    }
+    end_subscription(position->second);
+    position = subscriptions_.erase(position);
+  }
+  for (const auto& [feed, subscription] : subscriptions_) {
+    subscription.receiver->set_rank(ranks.at(subscription.receiver.get()));
+    subscription.receiver->start();
+  }
+}
+
+// The outputs stay open, and update_output attaches them to new subscriptions.
+void Site::remove_ended_subscriptions() {
+  for (auto position = subscriptions_.begin(); position != subscriptions_.end();) {
+    const FeedReceiver* const receiver = position->second.receiver.get();
+    if (!receiver->has_ended()) {
+      ++position;
+      continue;
+    }
+    for (SiteOutput& output : outputs_) {
+      if (output.next && output.next->receiver == receiver) {
+        if (!output.handover->cancel_switch()) detach_output(output, output.current);
+        detach_output(output, output.next);
+      } else if (output.current && output.current->receiver == receiver) {
+        detach_output(output, output.current);
+        output.current.swap(output.next);
+      }
+    }
+    end_subscription(position->second);
+    position = subscriptions_.erase(position);
+  }
+}
+
+// Closing waits for a decoder or a disk, so it has a thread of its own.
+void Site::remove_output(SiteOutput& output) {
+  if (output.next && output.handover->cancel_switch()) detach_output(output, output.next);
+  if (output.next) {
+    detach_output(output, output.current);
+    output.current.swap(output.next);
+  }
+  std::unique_ptr<Destination> destination;
+  if (output.current) {
+    output.current->receiver->remove_destination(*output.current->destination);
+    destination = std::move(output.current->destination);
+    add_counters(removed_counters_, destination->get_counters());
+  }
+  add_counters(removed_counters_, output.earlier_counters);
+  const auto close_output = [](std::unique_ptr<Destination> last_destination, std::shared_ptr<Output> device,
+                               DestinationLabel label) {
+    if (last_destination) last_destination->finish_output(read_monotonic_clock());
+    last_destination = nullptr;
+    device = nullptr;
+    spdlog::info("{}the output is removed", label.log_prefix);
+    label.events.write_event("output_removed");
+  };
+  removals_.push_back(std::async(std::launch::async, close_output, std::move(destination), std::move(output.output),
+                                 create_label(output, output.spec.feed)));
+}
+
+void Site::relabel_output(SiteOutput& output) const {
+  for (auto* attachment : {&output.current, &output.next}) {
+    if (!*attachment) continue;
+    const Attachment& attached = **attachment;
+    DestinationLabel label = create_label(output, attached.receiver->get_feed_name());
+    attached.receiver->run_task([&](Instant) { attached.destination->set_label(std::move(label)); });
+  }
+}
+
+// Returns null if the host has no socket for the feed. The next review tries again.
+FeedReceiver* Site::find_or_add_receiver(const std::string& feed) {
+  if (const auto found = subscriptions_.find(feed); found != subscriptions_.end()) return found->second.receiver.get();
+  Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(interfaces_);
+  if (!network) {
+    network_error_ = network.error().add_context(fmt::format("cannot receive feed \"{}\"", feed));
+    spdlog::error("{}", network_error_->message);
+    return nullptr;
+  }
+  FeedReceiver::Options options{.subscriber = {feed, gateways_, options_.release_granularity, budget_, SIZE_MAX},
+                                .finishes_outputs_at_end = !options_.has_named_outputs,
+                                .on_change = options_.on_change};
+  Subscription subscription{
+      std::make_unique<FeedReceiver>(std::move(options), credentials_, events_, std::move(*network), monitor_),
+      std::make_unique<UnsentReportFiles>(options_.profile_path, credentials_.get_identity().serial, feed)};
+  for (const UnsentReport& report : subscription.report_files->get_loaded_reports())
+    subscription.receiver->add_unsent_report(report);
+  return subscriptions_.emplace(feed, std::move(subscription)).first->second.receiver.get();
+}
+
+void Site::end_subscription(Subscription& subscription) const {
+  subscription.receiver->join();
+  subscription.report_files->set_serial(credentials_.get_identity().serial);
+  subscription.report_files->store_reports(subscription.receiver->get_unsent_reports());
+}
+
+Site::Attachment Site::attach_output(const SiteOutput& output, FeedReceiver& receiver) {
+  const std::string& feed = receiver.get_feed_name();
+  Destination::Origin origin{output.handover, output.last_feed != feed ? output.last_feed : ""};
+  Attachment attachment{&receiver,
+                        std::make_unique<Destination>(output.output, create_label(output, feed), std::move(origin)),
+                        ++attachment_count_};
+  receiver.add_destination(*attachment.destination, attachment.id);
+  return attachment;
+}
+
+void Site::detach_output(SiteOutput& output, std::optional<Attachment>& attachment) {
+  attachment->receiver->remove_destination(*attachment->destination);
+  attachment->destination->leave_output(read_monotonic_clock());
+  const DeliveryCounters& counters = attachment->destination->get_counters();
+  if (counters.released_packets + counters.unread_packets > 0) output.last_feed = attachment->receiver->get_feed_name();
+  add_counters(output.earlier_counters, counters);
+  attachment.reset();
+}
+
+DestinationLabel Site::create_label(const SiteOutput& output, const std::string& feed) const {
+  const std::string& name = output.spec.name;
+  const EventWriter events = events_.add_field("feed", feed);
+  if (options_.has_named_outputs)
+    return {events.add_field("output", name), fmt::format("feed \"{}\", output \"{}\": ", feed, name)};
+  return {events.add_field("output", std::stoul(name)),
+          outputs_.size() > 1 ? fmt::format("feed \"{}\", output {}: ", feed, name) : ""};
+}
+
+void Site::apply_profile(const ProfileUpdate& update) {
+  const std::lock_guard lock(mutex_);
+  gateways_ = update.gateways;
+  if (update.credentials) credentials_ = *update.credentials;
+  for (const auto& [feed, subscription] : subscriptions_) subscription.receiver->apply_profile(update);
+}
+
+void Site::store_interim_reports() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [feed, subscription] : subscriptions_) {
+    subscription.report_files->set_serial(credentials_.get_identity().serial);
+    subscription.report_files->store_interim_report(subscription.receiver->get_sample()->interim_report);
+  }
+}
+
+// Named outputs wait for a reload, unless they have never worked or the certificate is no longer valid.
+bool Site::has_ended() const {
+  const std::lock_guard lock(mutex_);
+  if (subscriptions_.empty()) return network_error_ && !options_.has_named_outputs;
+  return std::ranges::all_of(subscriptions_, [this](const auto& item) {
+    const FeedReceiver& receiver = *item.second.receiver;
+    return receiver.has_ended() && (!options_.has_named_outputs || (!has_run_ && !receiver.was_accepted()) ||
+                                    receiver.get_verdict().reason.starts_with("certificate_"));
+  });
+}
+
+ExitStatus Site::finish() {
+  const bool has_ended_by_itself = has_ended();
+  const std::lock_guard lock(mutex_);
+  for (SiteOutput& output : outputs_) {
+    if (!output.next) continue;
+    const bool is_cancelled = output.handover->cancel_switch();
+    detach_output(output, is_cancelled ? output.next : output.current);
+    if (!is_cancelled) output.current.swap(output.next);
+  }
+  for (const auto& [feed, subscription] : subscriptions_) subscription.receiver->request_stop();
+  bool is_refused = has_ended_by_itself;
+  for (auto& [feed, subscription] : subscriptions_) {
+    end_subscription(subscription);
+    is_refused &= subscription.receiver->get_verdict().is_final_refusal();
+  }
+  bool has_failed = network_error_.has_value();
+  for (SiteOutput& output : outputs_) {
+    if (output.current) output.current->destination->finish_output(read_monotonic_clock());
+    has_failed |= output.has_failed();
+  }
+  removals_.clear();
+  return has_failed ? ExitStatus::kFailure : is_refused ? ExitStatus::kRefused : ExitStatus::kSuccess;
+}
+
+std::vector<std::string> Site::list_running_feeds() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> feeds;
+  for (const auto& [feed, subscription] : subscriptions_) {
+    if (!subscription.receiver->has_ended()) feeds.push_back(feed);
+  }
+  return feeds;
+}
+
+std::vector<OutputState> Site::list_output_states() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<OutputState> states;
+  for (const SiteOutput& output : outputs_) {
+    states.push_back({output.spec.name, output.spec.feed, output.url.to_string(),
+                      output.current ? output.current->receiver->get_feed_name() : "", output.has_failed()});
+  }
+  return states;
+}
+
+void Site::write_status(StatusReport& report) const {
+  const std::lock_guard lock(mutex_);
+  monitor_.write_status(report);
+  write_uplink_status(monitor_.get_sample().status.links, interfaces_, report);
+  const auto add_problem = [&](const std::string& feed, const std::string& problem) {
+    report.add_problem(subscriptions_.size() > 1 ? fmt::format("feed {}: {}", feed, problem) : problem);
+  };
+  DeliveryCounters total = removed_counters_;
+  for (const SiteOutput& output : outputs_) {
+    const std::string& feed = output.current ? output.current->receiver->get_feed_name() : output.spec.feed;
+    const DestinationSample sample = output.current
+                                         ? output.current->receiver->get_sample()->find_destination(output.current->id)
+                                         : DestinationSample{};
+    DeliveryCounters counters = output.earlier_counters;
+    add_counters(counters, sample.counters);
+    add_counters(total, counters);
+    const StatusSection section = report.get_root().add_item("output", output.spec.name);
+    section.add_state("feed", "The feed that the output takes.", feed);
+    write_counters(section, counters);
+    if (output.has_failed()) add_problem(feed, fmt::format("output {} has failed", output.spec.name));
+    if (sample.lacks_receiver) add_problem(feed, fmt::format("output {} has no receiver", output.spec.name));
+  }
+  for (const auto& [feed, subscription] : subscriptions_) {
+    const std::shared_ptr<const FeedSample> sample = subscription.receiver->get_sample();
+    for (const std::string& problem : sample->problems) add_problem(feed, problem);
+  }
+  if (!has_outputs_) report.add_problem("the outputs are not open yet");
+  if (network_error_) report.add_problem(network_error_->message);
+  write_counters(report.get_root().add_section("delivery"), total);
+}
+
+}  // namespace feedrelay

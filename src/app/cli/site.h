@@ -1,0 +1,107 @@
+// The feeds and outputs of `feedrelay subscribe`. It receives each feed that an output takes or switches to.
+#pragma once
+
+#include <future>
+#include <list>
+#include <mutex>
+
+#include "app/cli/client_setup.h"
+#include "app/cli/command.h"
+#include "app/cli/feed_receiver.h"
+#include "app/cli/output_opener.h"
+#include "operations/records/unsent_report_files.h"
+
+namespace feedrelay {
+
+struct OutputState {
+  std::string name;
+  std::string feed;
+  std::string url;           // Without its options.
+  std::string current_feed;  // Differs from `feed` during a switch.
+  bool has_failed = false;
+};
+
+// Every call is thread-safe. None runs on a thread that releases packets.
+class Site {
+ public:
+  struct Options {
+    std::string profile_path;
+    Duration release_granularity{};
+    bool has_named_outputs = false;  // They come from --outputs, and can change. Otherwise each name is an index.
+    bool has_budget = false;
+    std::function<void()> on_change;  // Is called on any thread, and asks for a call of review_outputs.
+  };
+
+  Site(const ClientSetup& setup, Options options);
+  ~Site();
+
+  // For OutputOpener: those that have not failed. Waits until the removed ones are closed, which frees their ports.
+  std::vector<OpenOutput> list_reusable_outputs();
+  // Adds, removes, switches and ranks outputs. Requests again each feed that was refused for good.
+  void set_outputs(std::vector<OpenOutput> outputs);
+  // Advances the switches, and ends the subscriptions that no output needs.
+  void review_outputs();
+  void apply_profile(const ProfileUpdate& update);
+  // Call it every kDeliveryReportInterval.
+  void store_interim_reports();
+  // Whether no output will get another packet, whatever a reload changes.
+  bool has_ended() const;
+  // Ends all subscriptions, and finishes all outputs.
+  ExitStatus finish();
+
+  std::vector<std::string> list_running_feeds() const;
+  std::vector<OutputState> list_output_states() const;
+  void write_status(StatusReport& report) const;
+
+ private:
+  struct Subscription {
+    std::unique_ptr<FeedReceiver> receiver;
+    std::unique_ptr<UnsentReportFiles> report_files;
+  };
+  struct Attachment {
+    FeedReceiver* receiver = nullptr;
+    std::unique_ptr<Destination> destination;
+    uint64_t id = 0;
+  };
+  struct SiteOutput : OpenOutput {
+    std::optional<Attachment> current;
+    std::optional<Attachment> next;  // With `handover`, during a switch.
+    std::shared_ptr<OutputHandover> handover;
+    std::string last_feed;  // The one that its decoder has got last.
+    DeliveryCounters earlier_counters;
+
+    bool has_failed() const { return current && current->destination->has_failed(); }
+  };
+
+  void update_outputs();
+  void update_output(SiteOutput& output);
+  void make_room_for_switches();
+  void update_subscriptions();
+  void remove_ended_subscriptions();
+  void remove_output(SiteOutput& output);
+  void relabel_output(SiteOutput& output) const;
+  FeedReceiver* find_or_add_receiver(const std::string& feed);
+  void end_subscription(Subscription& subscription) const;
+  Attachment attach_output(const SiteOutput& output, FeedReceiver& receiver);
+  static void detach_output(SiteOutput& output, std::optional<Attachment>& attachment);
+  DestinationLabel create_label(const SiteOutput& output, const std::string& feed) const;
+
+  const Options options_;
+  const std::vector<std::string> interfaces_;
+  const EventWriter events_;
+  const std::shared_ptr<SiteBudget> budget_;
+  mutable std::mutex mutex_;  // Guards all below.
+  Credentials credentials_;
+  std::vector<NodeContact> gateways_;
+  NodeMonitor monitor_{true};
+  std::vector<SiteOutput> outputs_;                    // By rank.
+  std::map<std::string, Subscription> subscriptions_;  // By feed.
+  std::list<std::future<void>> removals_;
+  DeliveryCounters removed_counters_;
+  std::optional<Error> network_error_;  // Of the last review.
+  uint64_t attachment_count_ = 0;
+  bool has_run_ = false;  // A feed has been accepted, or the outputs have been reloaded.
+  bool has_outputs_ = false;
+};
+
+}  // namespace feedrelay
