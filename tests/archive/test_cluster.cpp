@@ -189,6 +189,16 @@ ReplayRecord TestCluster::replay(const Selection& selection) {
   return record;
 }
 
+std::shared_ptr<ReplayFollower> TestCluster::start_follower(FollowListener& listener, Selection selection,
+                                                            Duration distance) {
+  const Credentials credentials = issue_credentials(make_client_identity("holder", {{}, {}, {"*"}}));
+  const auto follower = std::make_shared<ReplayFollower>(make_host_environment(client_host_, credentials),
+                                                         ReplayOptions{std::move(selection), contacts_},
+                                                         FollowOptions{distance}, listener);
+  client_host_.node = follower.get();
+  return {follower.get(), [this, follower](ReplayFollower*) { client_host_.node = nullptr; }};
+}
+
 DeletionResult TestCluster::delete_packets(const Selection& selection, const Authority& authority,
                                            const Identity& identity, std::optional<Duration> min_age) {
   return run_deletion({.selection = selection, .min_age = min_age}, authority, identity);

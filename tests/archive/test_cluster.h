@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "archive/deletion/deletion.h"
-#include "archive/replay/replay.h"
+#include "archive/replay/replay_follower.h"
 #include "archive/save/acknowledgements.h"
 #include "archive/save/saver.h"
 #include "archive/server/archive.h"
@@ -18,7 +18,7 @@
 namespace feedrelay {
 
 // Checks the order and the contents of what it receives.
-struct ReplayRecord final : ReplayListener {
+struct ReplayRecord final : FollowListener {
   void on_listing(Instant now, const Listing& new_listing) override;
   Instant get_ready_time(Instant now, const PacketHeader& header) override;
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override;
@@ -82,6 +82,8 @@ class TestCluster {
   void run_replay(ReplayListener& listener, const std::function<bool()>& is_finished, ReplayOptions options,
                   const Grant& grant, Duration clock_error = 0s);
   ReplayRecord replay(const Selection& selection = {kFeed});
+  // Runs until it is destroyed. No replay or deletion may run meanwhile.
+  std::shared_ptr<ReplayFollower> start_follower(FollowListener& listener, Selection selection, Duration distance);
   DeletionResult delete_packets(const Selection& selection, const Authority& authority = get_test_authority(),
                                 const Identity& identity = make_client_identity("operator"),
                                 std::optional<Duration> min_age = {});

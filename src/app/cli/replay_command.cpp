@@ -1,4 +1,5 @@
 // feedrelay replay: writes a part of a feed's recording to an output, or lists what is recorded.
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -11,7 +12,7 @@
 #include "app/cli/replay_progress.h"
 #include "app/cli/selection_options.h"
 #include "archive/protocol/heap_tuning.h"
-#include "archive/replay/replay.h"
+#include "archive/replay/replay_follower.h"
 #include "media/endpoints/event_writer.h"
 #include "operations/admin/credential_files.h"
 #include "platform/client_network.h"
@@ -22,6 +23,8 @@ namespace feedrelay {
 namespace {
 
 constexpr uint64_t kMaxLoggedRanges = 20;
+// With the usual delay of 2.5 s, it covers the 5 s in which a packet is saved, and its fetch.
+constexpr Duration kDefaultFollowDistance = 8s;
 
 struct ReplayArguments {
   std::string profile_path;
@@ -32,6 +35,7 @@ struct ReplayArguments {
   SelectionArguments selection;
   bool starts_at_keyframe = false;
   bool is_listing_only = false;
+  bool follows = false;
 };
 
 struct ReplaySetup {
@@ -39,9 +43,10 @@ struct ReplaySetup {
   ReplayOptions options;
   EventWriter events;
   std::unique_ptr<ReplayOutput> output;  // Null for a listing.
+  std::optional<FollowOptions> follow_options;
 };
 
-class ReplaySession final : private ReplayListener {
+class ReplaySession final : private FollowListener {
  public:
   explicit ReplaySession(ReplaySetup& setup) : setup_(setup) {}
 
@@ -51,7 +56,9 @@ class ReplaySession final : private ReplayListener {
       loop_.stop();
     });
     if (setup_.output != nullptr) spdlog::info("replaying feed \"{}\"", setup_.options.selection.feed);
-    {
+    if (setup_.follow_options) {
+      follow_feed(network);
+    } else {
       ReplayClient client(network.create_environment(setup_.credentials), setup_.options, *this);
       const HostedNode hosted(loop_, network.get_udp_network(), client);
       loop_.run();
@@ -64,6 +71,37 @@ class ReplaySession final : private ReplayListener {
   }
 
  private:
+  void follow_feed(ClientNetwork& network) {
+    ReplayFollower follower(network.create_environment(setup_.credentials), setup_.options, *setup_.follow_options,
+                            *this);
+    const HostedNode hosted(loop_, network.get_udp_network(), follower);
+    const Poller output_poller(loop_, [this](Instant now) { return setup_.output->flush(now); });
+    loop_.run();
+    follower.stop(read_monotonic_clock());
+    // Without --to, a signal is the only way to end, and leaves nothing short.
+    is_stopped_ = !setup_.options.selection.to && std::exchange(is_interrupted_, false);
+  }
+
+  void on_distance(Duration distance) override {
+    spdlog::info("following {:.1f} s behind the source", to_seconds(distance));
+    setup_.events.write_event("following", {{"distance_ms", distance / 1ms}});
+  }
+
+  void on_lateness_changed(bool is_late) override {
+    progress_.clear_line();
+    spdlog::log(is_late ? spdlog::level::warn : spdlog::level::info, "{}",
+                is_late ? "packets are late, and the replay catches up; an earlier --from gives it more time"
+                        : "the replay is at its distance again");
+    setup_.events.write_event(is_late ? "distance_exceeded" : "distance_restored");
+  }
+
+  void on_reachability_changed(bool has_archive) override {
+    progress_.clear_line();
+    spdlog::log(has_archive ? spdlog::level::info : spdlog::level::warn, "{} archive is reachable",
+                has_archive ? "an" : "no");
+    setup_.events.write_event(has_archive ? "archives_reachable" : "archives_unreachable");
+  }
+
   bool check_interrupted() {
     loop_.run_once(kLongAgo);
     return is_interrupted_;
@@ -72,7 +110,7 @@ class ReplaySession final : private ReplayListener {
   void on_listing(Instant now, const Listing& listing) override {
     uint64_t packet_count = 0;
     for (const RecordedEpoch& epoch : listing.epochs) packet_count += epoch.range.get_size();
-    progress_.start(now, packet_count);
+    progress_.start(now, setup_.follow_options ? 0 : packet_count);
     for (const auto& [feed, epoch, latest_end_time] : listing.unconfirmed_epochs) {
       const std::string end_time = format_event_time(latest_end_time);
       spdlog::warn("no node could confirm the timestamps of epoch {} of feed {}; it may have ended as late as {}",
@@ -216,7 +254,8 @@ class ReplaySession final : private ReplayListener {
         break;
     }
     setup_.events.write_event("incomplete", describe_result());
-    return report_failure(ExitStatus::kIncompleteReplay, {"incomplete: " + problems});
+    return report_failure(is_stopped_ ? ExitStatus::kSuccess : ExitStatus::kIncompleteReplay,
+                          {"incomplete: " + problems});
   }
 
   ReplaySetup& setup_;
@@ -225,6 +264,7 @@ class ReplaySession final : private ReplayListener {
   ReplayResult result_;
   Result<> written_;
   bool is_interrupted_ = false;
+  bool is_stopped_ = false;  // A signal has ended an unlimited --follow.
   std::optional<WallTime> first_timestamp_;
   WallTime last_timestamp_;
   uint64_t logged_range_count_ = 0;
@@ -242,10 +282,22 @@ Result<> open_outputs(const ReplayArguments& arguments, ReplaySetup& setup) {
     return checked;
   if (arguments.is_listing_only) return {};
   Result<std::unique_ptr<ReplayOutput>> output =
-      open_replay_output(*url, from_seconds(arguments.selection.timeout_seconds));
+      open_replay_output(*url, from_seconds(arguments.selection.timeout_seconds), arguments.follows);
   if (!output) return tl::unexpected(output.error().add_context("--output " + url->to_string()));
   setup.output = std::move(*output);
   return {};
+}
+
+// A relative --from is a distance, and an absolute one a position. Without it, a decoder starts near the live feed, and
+// a file at the start of the recording.
+FollowOptions choose_follow_options(const ReplayArguments& arguments, WallTime now, Selection& selection) {
+  if (selection.from)
+    return {absl::StartsWithIgnoreCase(*arguments.selection.from, "now") ? now - *selection.from : Duration{}};
+  if (const Result<Url> url = Url::parse(arguments.url); url && url->scheme != Scheme::kFile) {
+    selection.from = now - kDefaultFollowDistance;
+    selection.starts_at_keyframe = true;
+  }
+  return {kDefaultFollowDistance};
 }
 
 Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
@@ -255,7 +307,8 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
   if (const Result<> valid = check_feed_option(arguments.feed); !valid && !arguments.feed.empty())
     return tl::unexpected(valid.error());
   if (const Result<> valid = check_interfaces(arguments.interfaces); !valid) return tl::unexpected(valid.error());
-  Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, read_wall_clock());
+  const WallTime now = read_wall_clock();
+  Result<Selection> selection = parse_selection(arguments.feed, arguments.selection, now);
   if (!selection) return tl::unexpected(selection.error());
   selection->starts_at_keyframe = arguments.starts_at_keyframe;
   const Result<Profile> profile = load_profile(arguments.profile_path);
@@ -264,6 +317,7 @@ Result<ReplaySetup> load_setup(const ReplayArguments& arguments) {
   ReplaySetup setup{
       open_client_credentials(*profile, arguments.profile_path),
       {*selection, profile->archives, arguments.is_listing_only, from_seconds(arguments.selection.timeout_seconds)}};
+  if (arguments.follows) setup.follow_options = choose_follow_options(arguments, now, setup.options.selection);
   return open_outputs(arguments, setup).map([&] { return std::move(setup); });
 }
 
@@ -293,6 +347,10 @@ CommandAction define_command(CLI::App& command) {
   add_selection_options(command, arguments->selection);
   command.add_flag("--keyframe", arguments->starts_at_keyframe, "Start at the last keyframe at or before --from")
       ->needs("--from");
+  command
+      .add_flag("--follow", arguments->follows,
+                "Go on at a constant distance behind the live feed: that of --from, as in now-30s, or else 8 s")
+      ->excludes("--list", "--epoch", "--first-sequence", "--last-sequence");
   command
       .add_option("--events", arguments->events_path,
                   "Append gaps, alternates and the outcome to this file as JSON Lines")

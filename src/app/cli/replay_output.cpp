@@ -17,11 +17,16 @@ constexpr size_t kBatchBytes = size_t{256} << 10;
 constexpr Duration kMaxPause = 1s;
 // After a longer stall, pacing starts afresh instead of catching up in a burst.
 constexpr Duration kMaxLateness = 100ms;
+// Of the original spacing, while a follower catches up.
+constexpr double kCatchUpSpacing = 0.8;
 // A slow link refuses a packet briefly.
 constexpr Duration kMinSendTimeout = 1s;
 
 // Keeps the bytes that its destination has not taken yet.
 class BufferedOutput : public ReplayOutput {
+ public:
+  Instant flush(Instant now) override { return drain_buffer(now).value_or(true) ? kNever : now + kRetryInterval; }
+
  protected:
   // Returns true once the buffer is empty.
   virtual Result<bool> drain_buffer(Instant now) = 0;
@@ -44,7 +49,7 @@ class FileReplayOutput final : public BufferedOutput {
       : path_(std::move(path)), writer_(std::move(writer)) {}
 
   Result<Instant> get_ready_time(Instant now, const PacketHeader& /*header*/) override {
-    if (buffer_.size() < kBatchBytes) return now;
+    if (buffer_.size() < kBatchBytes && !has_failed_) return now;
     return drain_buffer(now).map([&](bool is_drained) { return is_drained ? now : now + kRetryInterval; });
   }
 
@@ -80,27 +85,30 @@ class FileReplayOutput final : public BufferedOutput {
     const Bytes bytes = buffer_;
     Result<bool> is_queued = bytes.empty() ? Result<bool>(true) : writer_->append({&bytes, 1});
     if (is_queued.value_or(false)) buffer_.clear();
+    has_failed_ = !is_queued;
     return is_queued;
   }
 
   const std::string path_;
   const std::unique_ptr<BackgroundWriter> writer_;
   bool has_written_ = false;
+  bool has_failed_ = false;
 };
 
 class PacedReplayOutput final : public BufferedOutput {
  public:
   // Fails if `output` refuses a packet for `send_timeout`.
-  PacedReplayOutput(std::unique_ptr<Output> output, std::optional<Duration> send_timeout)
-      : output_(std::move(output)), send_timeout_(send_timeout) {}
+  PacedReplayOutput(std::unique_ptr<Output> output, std::optional<Duration> send_timeout, bool keeps_time)
+      : output_(std::move(output)), send_timeout_(send_timeout), keeps_time_(keeps_time) {}
 
   Result<Instant> get_ready_time(Instant now, const PacketHeader& header) override {
     if (const auto previous = std::exchange(timestamp_, header.timestamp)) {
-      send_time_ += std::clamp(header.timestamp - *previous, Duration{}, kMaxPause);
+      const Duration spacing = std::clamp(header.timestamp - *previous, Duration{}, kMaxPause);
+      send_time_ += keeps_time_ ? scale_duration(spacing, kCatchUpSpacing) : spacing;
     }
     const Result<bool> is_drained = drain_buffer(now);
     if (!is_drained) return tl::unexpected(is_drained.error());
-    if (!*is_drained || !check_connection(now)) return now + kRetryInterval;
+    if (!*is_drained || (!check_connection(now) && !keeps_time_)) return now + kRetryInterval;
     is_keyframe_ = header.is_keyframe;
     if (now - send_time_ > kMaxLateness) send_time_ = now;
     return std::max(now, send_time_);
@@ -126,7 +134,7 @@ class PacedReplayOutput final : public BufferedOutput {
     return fmt::format("{}{} possible drops, which the decoder has acknowledged late: raise the output's latency",
                        certain_count > 0 ? certain_text + ", and has " : "the output has ", bounds.possible_count);
   }
-  bool has_continuous_receiver() const override { return output_->has_continuous_receiver(); }
+  bool has_continuous_receiver() const override { return keeps_time_ || output_->has_continuous_receiver(); }
 
  private:
   bool check_connection(Instant now) {
@@ -138,9 +146,11 @@ class PacedReplayOutput final : public BufferedOutput {
   Result<bool> drain_buffer(Instant now) override {
     if (error_) return tl::unexpected(*error_);
     if (!has_packet_) return true;
-    if (!check_connection(now)) return false;
-    if (needs_keyframe_ && !is_keyframe_) {
-      ++skipped_count_;
+    const bool is_connected = check_connection(now);
+    if (!is_connected && !keeps_time_) return false;
+    if (!is_connected || (needs_keyframe_ && !is_keyframe_)) {
+      needs_keyframe_ = true;
+      skipped_count_ += keeps_time_ ? 0 : 1;
       has_packet_ = false;
       return true;
     }
@@ -161,6 +171,7 @@ class PacedReplayOutput final : public BufferedOutput {
 
   const std::unique_ptr<Output> output_;
   const std::optional<Duration> send_timeout_;
+  const bool keeps_time_;
   std::optional<WallTime> timestamp_;
   Instant packet_time_;  // When the packet in buffer_ was first offered.
   Instant send_time_ = kLongAgo;
@@ -174,7 +185,7 @@ class PacedReplayOutput final : public BufferedOutput {
 
 }  // namespace
 
-Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout) {
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout, bool keeps_time) {
   using Opened = std::unique_ptr<ReplayOutput>;
   // Unlike a site, a replay has no other output to serve until the name resolves.
   const bool is_connectionless = url.scheme == Scheme::kUdp || url.scheme == Scheme::kRtp;
@@ -186,7 +197,7 @@ Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duratio
     const std::optional<Duration> send_timeout =
         is_connectionless ? std::optional(std::max(timeout, kMinSendTimeout)) : std::nullopt;
     return open_output(url).map([&](std::unique_ptr<Output> output) -> Opened {
-      return std::make_unique<PacedReplayOutput>(std::move(output), send_timeout);
+      return std::make_unique<PacedReplayOutput>(std::move(output), send_timeout, keeps_time);
     });
   }
   return open_recording_writer(url.path).map([&](std::unique_ptr<BackgroundWriter> writer) -> Opened {

@@ -16,6 +16,8 @@ class ReplayOutput {
   // When to offer the packet again; `now` if write may be called. An error is permanent.
   virtual Result<Instant> get_ready_time(Instant now, const PacketHeader& header) = 0;
   virtual void write(Instant now, Bytes payload) = 0;
+  // Passes on what write has buffered. Returns when to call it again. An error shows in the next other call.
+  virtual Instant flush(Instant now) = 0;
   // Blocks until everything is written, or `is_interrupted` returns true.
   virtual Result<> finish(const std::function<bool()>& is_interrupted) = 0;
   // A clause about the written packets that the receiver lacks or may lack, if there are any. Final after finish.
@@ -29,6 +31,7 @@ class ReplayOutput {
 
 // A file or pipe takes packets as fast as it can. A network output gets them with their original spacing.
 // If its decoder leaves, the next one starts at a keyframe. A UDP or RTP output fails if it cannot send for `timeout`.
-Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout);
+// If the caller `keeps_time`, a network output waits for no decoder, and only limits the rate of catching up.
+Result<std::unique_ptr<ReplayOutput>> open_replay_output(const Url& url, Duration timeout, bool keeps_time);
 
 }  // namespace feedrelay

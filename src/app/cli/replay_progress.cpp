@@ -18,7 +18,7 @@ constexpr const char* kEraseLine = "\r\x1b[K";
 void ReplayProgress::start(Instant now, uint64_t total_packets) {
   is_terminal_ = isatty(STDERR_FILENO) != 0;
   start_time_ = now;
-  show_time_ = is_terminal_ ? now : now + kLogInterval;
+  show_time_ = total_packets == 0 ? kNever : is_terminal_ ? now : now + kLogInterval;
   total_packets_ = total_packets;
 }
 

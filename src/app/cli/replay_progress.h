@@ -10,6 +10,7 @@ namespace feedrelay {
 
 class ReplayProgress {
  public:
+  // Without `total_packets`, it shows nothing.
   void start(Instant now, uint64_t total_packets);
   // Counts packets that were delivered or reported as a gap.
   void add_packets(Instant now, uint64_t packet_count, uint64_t byte_count);

@@ -348,11 +348,12 @@ struct ListReply {
   // So many messages answer the request, in any order. They differ only in `streams`, and one has `orders`.
   uint64_t part_count = 1;
   std::vector<StandbyRun> standby_runs{};  // Of the request's feed, if it names one.
+  Duration embargo{};                      // A client gets no packet that is younger.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time, part_count,
-          standby_runs);
+          standby_runs, embargo);
   }
 };
 

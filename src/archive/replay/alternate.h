@@ -9,6 +9,7 @@ enum class AlternateReason : uint8_t {
   kOtherStream,  // The replay returns another stream for their time, or they precede the keyframe of a fill.
   kStuffing,     // MPEG-TS null packets.
   kRefused,      // Their publisher was refused.
+  kNotFollowed,  // They were outside the chain when a ReplayFollower passed their time.
   // The replay may lack content of its own stream:
   kUnordered,  // Nothing proves their position.
   kPartial,    // It returns some of their bytes in other datagrams.
@@ -25,6 +26,8 @@ constexpr const char* get_reason_name(AlternateReason reason) {
       return "stuffing";
     case AlternateReason::kRefused:
       return "refused";
+    case AlternateReason::kNotFollowed:
+      return "not_followed";
     case AlternateReason::kUnordered:
       return "unordered";
     case AlternateReason::kPartial:

@@ -42,8 +42,12 @@ RangeSet ReplayFetcher::Reader::find_holes() const {
   return holes;
 }
 
-ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout)
-    : survey_(survey), timeout_(timeout), sources_(survey.get_archive_count()), preference_(sources_.size()) {
+ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout, HoleDeadline get_hole_deadline)
+    : survey_(survey),
+      timeout_(timeout),
+      get_hole_deadline_(std::move(get_hole_deadline)),
+      sources_(survey.get_archive_count()),
+      preference_(sources_.size()) {
   std::iota(preference_.begin(), preference_.end(), 0);
 }
 
@@ -94,7 +98,13 @@ ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& strea
                              std::ranges::any_of(reader.supplies, [&](const Supply& supply) {
                                return supply.held.contains(begin) || supply.requested.contains(begin);
                              });
-  if (!is_final && may_be_filled && now < reader.change_time + timeout_) return Wait{reader.change_time + timeout_};
+  Instant deadline = may_be_filled ? reader.change_time + timeout_ : kLongAgo;
+  if (get_hole_deadline_) {
+    const auto next = reader.ready.find(holes.find_next(begin)->end);
+    deadline = get_hole_deadline_(next != reader.ready.end() ? std::optional((*next->second.begin()).timestamp)
+                                                             : std::nullopt);
+  }
+  if (!is_final && now < deadline) return Wait{deadline};
   const SequenceRange gap = *holes.find_next(begin);
   reader.remaining.remove(gap);
   reader.missing.remove(gap);

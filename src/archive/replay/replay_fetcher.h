@@ -19,8 +19,11 @@ class ReplayFetcher {
   struct End {};
   using Item = std::variant<PacketRun, Gap, Wait, End>;
 
-  // A hole that may still be filled is waited for until nothing has changed for `timeout`.
-  ReplayFetcher(RecordingSurvey& survey, Duration timeout);
+  // Until when to wait for a hole. The argument is the timestamp of the next packet, if that has arrived.
+  using HoleDeadline = std::function<Instant(std::optional<WallTime> next_timestamp)>;
+
+  // Without `get_hole_deadline`, a hole that may still be filled is waited for until nothing has changed for `timeout`.
+  ReplayFetcher(RecordingSurvey& survey, Duration timeout, HoleDeadline get_hole_deadline = {});
 
   // The first call starts to fetch `packets`. After End, the next call starts again. Sets of one stream that are read
   // at the same time have disjoint bounds.
@@ -83,6 +86,7 @@ class ReplayFetcher {
 
   RecordingSurvey& survey_;
   const Duration timeout_;
+  const HoleDeadline get_hole_deadline_;
   std::vector<Source> sources_;
   std::vector<size_t> preference_;  // Archive indexes. One that is slow or stalls moves to the end.
   std::map<std::pair<StreamKey, Sequence>, Reader> readers_;  // By their first packets.

@@ -250,7 +250,8 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
     return !is_peer_an_archive() && !matches_feed(peer_.grant.replay_feeds, stream.feed);
   });
   ListReply reply{.has_compared = context_.replicas.has_compared(),
-                  .wall_time = context_.environment.get_wall_time(now)};
+                  .wall_time = context_.environment.get_wall_time(now),
+                  .embargo = context_.embargo.get_duration(now)};
   const WallTime not_before = peer_.grant.not_before;
   const auto is_before_grant = [&](const StreamKey& stream) {
     const WallTime last_timestamp = context_.store.get_knowledge(stream).get_last_published_time();

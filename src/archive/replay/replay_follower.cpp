@@ -1,0 +1,308 @@
+#include "archive/replay/replay_follower.h"
+
+#include <algorithm>
+
+#include "archive/replay/completeness.h"
+
+namespace feedrelay {
+namespace {
+
+// From a packet's slot, before which no archive serves it, until it is here: a listing, a request and some repairs.
+constexpr Duration kFetchTime = 1500ms;
+// The packets behind the first one arrive in this time.
+constexpr Duration kStartTime = 200ms;
+// A hole is given up this long before the next packet is due.
+constexpr Duration kHoleMargin = 500ms;
+constexpr Duration kMaxLateness = 500ms;
+// Packets that are due within this interval share a wake-up.
+constexpr Duration kGranularity = 2ms;
+// They cover the time in which the fetcher starts on the next chunk: 22 MB, or 6 s at 27.5 Mbit/s.
+constexpr uint64_t kMaxQueuedCount = 16'384;
+
+Selection remove_end_time(Selection selection) {
+  selection.to.reset();
+  return selection;
+}
+
+}  // namespace
+
+ReplayFollower::ReplayFollower(const Environment& environment, ReplayOptions options, FollowOptions follow_options,
+                               FollowListener& listener)
+    : selection_(std::move(options.selection)),
+      listener_(listener),
+      survey_(environment, remove_end_time(selection_), options.archives, options.timeout, SurveyPurpose::kReplay,
+              {[this](Instant now, size_t index, Bytes message) { fetcher_.process_reply(now, index, message); },
+               [this](Instant now, size_t index) { fetcher_.cancel_requests(now, index); }}),
+      fetcher_(survey_, options.timeout, std::bind_front(&ReplayFollower::get_hole_deadline, this)),
+      distance_(follow_options.distance) {}
+
+void ReplayFollower::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+  survey_.get_endpoint().receive(now, route, datagrams);
+}
+
+Instant ReplayFollower::poll(Instant now) {
+  if (is_finished_) return kNever;
+  survey_.process_messages(now);
+  if (survey_.get_refusal()) finish(now, ReplayOutcome::kRefused, *survey_.get_refusal());
+  if (!is_finished_ && survey_.get_listing() && !clock_offset_) start(now);
+  Instant deadline = kNever;
+  if (!is_finished_ && clock_offset_) {
+    update_chain();
+    deadline = fetch_packets(now);
+    const bool is_queue_full = queued_count_ >= kMaxQueuedCount;
+    deadline = std::min(deadline, deliver_packets(now));
+    if (is_queue_full && queued_count_ < kMaxQueuedCount) deadline = now;
+    if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to))
+      finish_at_end_time(now);
+    if (!is_finished_) deadline = std::min(deadline, fetcher_.send_requests(now));
+  }
+  return is_finished_ ? kNever : std::min(deadline, survey_.poll(now));
+}
+
+void ReplayFollower::start(Instant now) {
+  const Listing& listing = *survey_.get_listing();
+  listener_.on_listing(now, listing);
+  result_.problems = listing.problems;
+  if (survey_.get_replies().empty()) return finish(now);
+  if (listing.starts_before_grant)
+    result_.problems.emplace_back("the selection starts before the rights of the grant, and that part is left out");
+  WallTime archive_time;
+  for (const auto& [name, reply] : survey_.get_replies()) {
+    archive_time = std::max(archive_time, reply.wall_time);
+    distance_ = std::max(distance_, reply.embargo + kFetchTime);
+  }
+  clock_offset_ = archive_time.time_since_epoch() - now.time_since_epoch();
+  // What the listing omits is before the selection.
+  for (const auto& [stream, epoch] : merge_replies(survey_.get_replies())) {
+    const auto listed = std::ranges::find(listing.epochs, stream.epoch, &RecordedEpoch::epoch);
+    const bool is_listed = listed != listing.epochs.end();
+    const bool is_earlier =
+        !epoch.knowledge.known.is_empty() || (selection_.from && epoch.last_time < *selection_.from);
+    const Sequence first = is_listed ? listed->range.begin : is_earlier ? epoch.published.end : 0;
+    states_[stream.epoch] = {.first_sequence = first, .next_sequence = first, .is_listed = is_listed};
+  }
+}
+
+// Without a reply, the last chain stays.
+void ReplayFollower::update_chain() {
+  if (std::exchange(reply_version_, survey_.get_reply_version()) == survey_.get_reply_version()) return;
+  if (const bool has_archive = !survey_.get_replies().empty(); std::exchange(has_archive_, has_archive) != has_archive)
+    listener_.on_reachability_changed(has_archive);
+  MergedEpochs epochs = merge_replies(survey_.get_replies());
+  std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection_.feed; });
+  if (epochs.empty()) return;
+  may_have_chunk_ = true;
+  epochs_ = std::move(epochs);
+  timeline_.emplace(epochs_, selection_.feed);
+  chain_ = build_epoch_chain(epochs_, *timeline_);
+  for (const auto& [stream, epoch] : epochs_) states_[stream.epoch].segment = {};
+  for (const ChainSegment& segment : chain_.segments) states_[segment.epoch].segment = segment.packets;
+}
+
+// It never returns to a segment before the last one that it has entered. A segment's missing end counts only once a
+// later one has packets.
+std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk() {
+  const std::vector<ChainSegment>& segments = chain_.segments;
+  const auto find_stored_range = [&](const ChainSegment& segment) {
+    return intersect_ranges(segment.packets,
+                            {0, epochs_.at({selection_.feed, segment.epoch}).knowledge.known.get_bounds().end});
+  };
+  size_t first_index = 0;
+  size_t end_index = 0;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (states_[segments[index].epoch].shift) first_index = index;
+    if (!find_stored_range(segments[index]).is_empty()) end_index = index + 1;
+  }
+  for (size_t index = first_index; index < end_index; ++index) {
+    const ChainSegment& segment = segments[index];
+    const MergedEpoch& epoch = epochs_.at({selection_.feed, segment.epoch});
+    EpochState& state = states_[segment.epoch];
+    SequenceRange range = intersect_ranges(segment.packets, epoch.published);
+    if (index + 1 == end_index) range = intersect_ranges(range, find_stored_range(segment));
+    if (range.end <= std::max(range.begin, state.next_sequence)) continue;
+    if (!state.shift) enter_segment(segment, index > 0 ? &segments[index - 1] : nullptr);
+    range.begin = std::max(range.begin, state.next_sequence);
+    if (range.begin >= range.end) return std::nullopt;
+    state.next_sequence = range.end;
+    return Chunk{segment.epoch, RangeSet{range}, segment.end_time - timeline_->get_shift(segment.epoch)};
+  }
+  return std::nullopt;
+}
+
+// The timeline's own axis can move as epochs appear, so each shift is fixed relative to the previous one.
+void ReplayFollower::enter_segment(const ChainSegment& segment, const ChainSegment* previous) {
+  EpochState& state = states_[segment.epoch];
+  state.join = segment.join;
+  state.shift = fetched_epoch_ ? states_[*fetched_epoch_].shift : Duration{};
+  if (fetched_epoch_ && epochs_.contains({selection_.feed, *fetched_epoch_}))
+    *state.shift += timeline_->get_shift(segment.epoch) - timeline_->get_shift(*fetched_epoch_);
+  fetched_epoch_ = segment.epoch;
+  if (previous == nullptr || segment.join != EpochJoin::kExact) return;
+  // If the link was saved late, the first payloads have been delivered from the parent.
+  const Sequence delivered_end = states_[previous->epoch].accounted.get_bounds().end;
+  if (delivered_end <= previous->packets.end) return;
+  state.next_sequence = segment.packets.begin + (delivered_end - previous->packets.end);
+}
+
+Instant ReplayFollower::fetch_packets(Instant now) {
+  while (queued_count_ < kMaxQueuedCount) {
+    if (!chunk_ && std::exchange(may_have_chunk_, false)) chunk_ = find_next_chunk();
+    if (!chunk_) break;
+    ReplayFetcher::Item item = fetcher_.take_item(now, {selection_.feed, chunk_->epoch}, chunk_->packets);
+    if (const auto* wait = std::get_if<ReplayFetcher::Wait>(&item)) return wait->deadline;
+    if (const auto* gap = std::get_if<ReplayFetcher::Gap>(&item)) {
+      queue_.push_back({chunk_->epoch, gap->range});
+    } else if (auto* run = std::get_if<PacketRun>(&item)) {
+      queued_count_ += run->get_range().get_size();
+      queue_.push_back({chunk_->epoch, run->get_range(), std::move(*run)});
+    } else {
+      chunk_.reset();
+      may_have_chunk_ = true;
+    }
+  }
+  return kNever;
+}
+
+// A hole is waited for as long as that delays no other packet. Without a quorum, it may be no hole at all.
+Instant ReplayFollower::get_hole_deadline(std::optional<WallTime> next_timestamp) {
+  if (!next_timestamp && !find_quorum_problems(survey_.get_replies()).empty()) return kNever;
+  return get_due_time(next_timestamp.value_or(chunk_->end_time) + *states_.at(chunk_->epoch).shift) - kHoleMargin;
+}
+
+Instant ReplayFollower::deliver_packets(Instant now) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const Entry& entry = queue_.front();
+    if (!entry.run) {
+      report_gap(now, entry.epoch, entry.range);
+      continue;
+    }
+    if (!cursor_) cursor_ = entry.run->begin();
+    for (; *cursor_ != entry.run->end(); ++*cursor_) {
+      if (const Instant ready_time = deliver_packet(now, entry.epoch, **cursor_); ready_time > now) return ready_time;
+    }
+    cursor_.reset();
+    queued_count_ -= entry.range.get_size();
+  }
+  return kNever;
+}
+
+// Returns when to offer `record` again, or `now` if it is done.
+Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketRecord& record) {
+  EpochState& state = states_.at(epoch);
+  const bool is_before_start =
+      selection_.from && record.timestamp < *selection_.from && !(state.is_listed && selection_.starts_at_keyframe);
+  // A link that has arrived since the fetch may have ended the segment.
+  if (is_before_start || !state.segment.contains(record.sequence)) return now;
+  if (selection_.starts_at_keyframe && !delivered_epoch_ && !record.is_keyframe) return now;
+  if (selection_.to && record.timestamp >= *selection_.to) {
+    finish(now);
+    return kNever;
+  }
+  const WallTime time = record.timestamp + *state.shift;
+  if (!std::exchange(has_distance_, true)) {
+    if (selection_.from) distance_ += std::max(now + kStartTime - get_due_time(time), Duration{});
+    listener_.on_distance(distance_);
+  }
+  const Instant due_time = get_due_time(time);
+  if (due_time > now + kGranularity) return due_time;
+  // A packet is fetched long before it is due.
+  if (fetcher_.is_unavailable({selection_.feed, epoch}, record.sequence)) {
+    const Entry& entry = queue_.front();
+    if (!state.accounted.contains(record.sequence)) {
+      Sequence end = record.sequence;
+      while (end < entry.range.end && fetcher_.is_unavailable({selection_.feed, epoch}, end)) ++end;
+      report_gap(now, epoch, {record.sequence, end});
+    }
+    return now;
+  }
+  const PacketHeader header{epoch, record.sequence, record.timestamp, record.is_keyframe, record.rtp_step};
+  if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+  const bool is_late = now - due_time > (is_late_ ? kMaxLateness / 5 : kMaxLateness);
+  was_on_time_ |= !is_late;
+  if (was_on_time_ && std::exchange(is_late_, is_late) != is_late) listener_.on_lateness_changed(is_late);
+  if (std::exchange(delivered_epoch_, epoch) != epoch) {
+    const bool is_at_link = record.sequence == state.segment.begin;
+    listener_.on_source(header, {is_at_link ? std::optional(state.join) : std::nullopt, true});
+  }
+  listener_.on_packet(now, header, record.payload);
+  state.accounted.add(SequenceRange{record.sequence, record.sequence + 1});
+  delivered_timestamp_ = record.timestamp;
+  ++result_.packet_count;
+  return now;
+}
+
+void ReplayFollower::report_gap(Instant now, EpochId epoch, SequenceRange range) {
+  const StreamKey stream{selection_.feed, epoch};
+  EpochState& state = states_.at(epoch);
+  range =
+      intersect_ranges(intersect_ranges(range, state.segment), {fetcher_.get_granted_begin(stream), kEndOfSequences});
+  if (range.is_empty()) return;
+  state.accounted.add(range);
+  result_.gap_packet_count += range.get_size();
+  const RangeSet withheld = fetcher_.get_withheld(stream).get_intersection({range});
+  const RangeSet missing = RangeSet{range}.get_difference(withheld);
+  for (const SequenceRange& part : withheld.get_ranges()) listener_.on_deletion_pending(epoch, part);
+  for (const SequenceRange& part : missing.get_ranges()) listener_.on_gap(now, epoch, part);
+}
+
+// Only at the end, because a side range can grow, or join the chain. That includes what the chain has gained behind
+// the fetched position.
+void ReplayFollower::report_alternates() {
+  const auto report_range = [&](EpochId id, SequenceRange range) {
+    const EpochState& state = states_.at(id);
+    const RangeSet packets =
+        epochs_.at({selection_.feed, id})
+            .held.get_intersection({intersect_ranges(range, {state.first_sequence, kEndOfSequences})})
+            .get_difference(state.accounted);
+    result_.alternate_count += packets.count_members();
+    for (const SequenceRange& part : packets.get_ranges())
+      listener_.on_alternate({id, part, AlternateReason::kNotFollowed});
+  };
+  if (!delivered_epoch_ || !epochs_.contains({selection_.feed, *delivered_epoch_})) return;
+  const WallTime end_time = delivered_timestamp_ + timeline_->get_shift(*delivered_epoch_);
+  for (const SideRange& side : chain_.side_ranges) {
+    if (timeline_->get_start_time(side.epoch) <= end_time) report_range(side.epoch, side.packets);
+  }
+  for (const ChainSegment& segment : chain_.segments) {
+    if (timeline_->get_rank(segment.epoch) < timeline_->get_rank(*delivered_epoch_))
+      report_range(segment.epoch, segment.packets);
+  }
+}
+
+Instant ReplayFollower::get_due_time(WallTime time) const {
+  return Instant{time.time_since_epoch() - *clock_offset_} + distance_;
+}
+
+// The feed has no packet from Selection::to on.
+void ReplayFollower::finish_at_end_time(Instant now) {
+  if (!chain_.segments.empty()) {
+    const EpochId id = chain_.segments.back().epoch;
+    const MergedEpoch& epoch = epochs_.at({selection_.feed, id});
+    const bool has_unstored_tail = !epoch.get_unstored_tail().is_empty();
+    if (has_unstored_tail || (is_open(epoch) && get_unknown_start(epoch) < *selection_.to)) {
+      result_.open_epochs.push_back(id);
+      result_.problems.push_back(fmt::format("epoch {} of feed {} is not saved to the end of the time range",
+                                             static_cast<uint64_t>(id), selection_.feed));
+    }
+  }
+  finish(now);
+}
+
+void ReplayFollower::finish(Instant now, ReplayOutcome outcome, const std::string& problem) {
+  if (std::exchange(is_finished_, true)) return;
+  report_alternates();
+  std::vector<std::string>& problems = result_.problems;
+  if (result_.gap_packet_count > 0) {
+    problems.push_back(fmt::format("{} packets were deleted, withheld, or on no reachable archive at their time",
+                                   result_.gap_packet_count));
+  }
+  if (!problem.empty()) problems.push_back(problem);
+  if (problems.empty() && result_.packet_count == 0)
+    problems.push_back(fmt::format("nothing of feed {} was due in the followed time", selection_.feed));
+  result_.saved_count = result_.packet_count + result_.alternate_count;
+  result_.outcome = problems.empty() ? ReplayOutcome::kComplete : outcome;
+  survey_.close();
+  listener_.on_finished(now, result_);
+}
+
+}  // namespace feedrelay
