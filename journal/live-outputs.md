@@ -30,6 +30,7 @@ about one picture.
   previous feed early. One for capacity does not, since the output could then stay dark through a surge.
 - **RTP numbers continue across a switch.** ffmpeg discards up to 32,768 packets after a step back, which half of all switches would be. That gives up identical datagrams on two subscribers.
 - **HTTP changes are written to the file.** Kept in memory, the next SIGHUP or restart would undo them silently. For the same reason a request fails while the file has edits that are not in force.
+- **An empty file is rejected.** The first version took it as a list without outputs, so a failed export would have taken the whole site off the air.
 - **A file that is added again is continued.** Opening it as at the start would have truncated the first half's recording.
 
 **Tests.** `tests/e2e/test_live_outputs.py`, and `DestinationTest` for stalls during the handover.

@@ -151,7 +151,8 @@ def test_an_output_stays_on_its_feed_until_the_next_one_is_admitted_and_keeps_it
     # The limit has no room for both feeds.
     site.reload_outputs(("renamed", "feed-1", path))
     site.wait_for_change("output_switched", "renamed", "feed-1")
-    site.reload_outputs()
+    assert "the file is empty" in site.reload_text("")["reason"]
+    site.reload_text("outputs = []\n")
     site.wait_for_change("output_removed", "renamed", "feed-1")
     recording = path.read_bytes()
     site.reload_outputs(("again", "feed-1", path))

@@ -106,8 +106,6 @@ ControlResponse handle_output_request(const ControlRequest& request, SiteControl
     edit = [&](const OutputList& outputs) { return delete_output(outputs, name); };
   } else if (request.method != "PUT") {
     return create_error_response(405, "expected GET or PUT for /outputs, or GET, PUT or DELETE for /outputs/NAME");
-  } else if (request.body.empty()) {
-    return create_error_response(400, "the body is empty; to remove all outputs, send: outputs = []");
   } else {
     edit = [&](const OutputList&) { return EditedText(request.body); };
   }

@@ -57,7 +57,7 @@ std::string format_output_list(const OutputList& outputs) {
     text += fmt::format("{}[[outputs]]\nname = {}\nfeed = {}\nurl = {}\n", text.empty() ? "" : "\n",
                         quote_toml_string(output.name), quote_toml_string(output.feed), quote_toml_string(output.url));
   }
-  return text;
+  return text.empty() ? "outputs = []\n" : text;
 }
 
 }  // namespace feedrelay

@@ -1,5 +1,6 @@
 #include "app/cli/site_controller.h"
 
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "operations/admin/text_file.h"
@@ -74,6 +75,9 @@ Result<std::string> SiteController::read_output_file() const {
 }
 
 Result<SiteController::Change> SiteController::prepare_change(std::string text, ExistingFiles existing_files) {
+  // A failed export, or an editor that is still writing, must not take the site off the air.
+  if (absl::StripAsciiWhitespace(text).empty() && !specs_.empty())
+    return make_error("{}:1: the file is empty; to remove all outputs, write: outputs = []", list_path_);
   Result<OutputList> specs = parse_output_list(text, list_path_);
   if (!specs) return tl::unexpected(specs.error());
   Result<std::vector<OpenOutput>> outputs = opener_.open_outputs(*specs, site_.list_reusable_outputs(), existing_files);
