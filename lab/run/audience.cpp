@@ -1,18 +1,25 @@
 #include "lab/run/audience.h"
 
 namespace feedrelay::lab {
+namespace {
+
+// One thread of the lab reads and checks every datagram of the processes' outputs.
+constexpr size_t kMaxProcessOutputCount = 16;
+
+}  // namespace
 
 std::vector<size_t> list_process_outputs(const Plan& plan, size_t index) {
-  const PlannedSubscription& first = plan.subscriptions[index];
-  std::vector<size_t> outputs;
-  std::set<size_t> excluded_streams;
+  std::map<size_t, std::vector<size_t>> streams;
   for (size_t other = 0; other < plan.subscriptions.size(); ++other) {
-    const PlannedSubscription& subscription = plan.subscriptions[other];
-    if (subscription.site != first.site) continue;
-    outputs.push_back(other);
-    if (subscription.request_time != first.request_time) excluded_streams.insert(subscription.stream);
+    if (plan.subscriptions[other].site == plan.subscriptions[index].site)
+      streams[plan.subscriptions[other].stream].push_back(other);
   }
-  std::erase_if(outputs, [&](size_t other) { return excluded_streams.contains(plan.subscriptions[other].stream); });
+  std::vector<size_t> outputs;
+  for (const auto& [stream, indexes] : streams) {
+    if (outputs.size() + indexes.size() <= kMaxProcessOutputCount)
+      outputs.insert(outputs.end(), indexes.begin(), indexes.end());
+  }
+  std::ranges::sort(outputs);
   return outputs;
 }
 
@@ -44,8 +51,10 @@ Audience::Audience(RunContext& context, Emulator& emulator, const std::set<size_
 
 void Audience::request_subscription(size_t index) {
   if (!process_indexes_.contains(index)) return load_generator_.request_subscription(index);
-  if (process_indexes_.at(index) == index)
-    processes_.try_emplace(index, context_, checker_, list_process_outputs(context_.plan, index));
+  const size_t first = process_indexes_.at(index);
+  if (!processes_.contains(first))
+    processes_.try_emplace(first, context_, checker_, list_process_outputs(context_.plan, first));
+  processes_.at(first).add_output(index);
 }
 
 bool Audience::is_admitted(size_t index) const {

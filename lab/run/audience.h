@@ -10,8 +10,8 @@
 
 namespace feedrelay::lab {
 
-// The subscriptions that a process started for subscription `index` would serve: those of its site that are requested
-// at the same time. A process cannot gain outputs, so the load generator keeps the streams that gain or have others.
+// The subscriptions that a process started for subscription `index` would serve: those of its site, joiners included.
+// Of a large site, the load generator keeps the last streams.
 std::vector<size_t> list_process_outputs(const Plan& plan, size_t index);
 // The first subscription of each of at most `count` processes. They are evenly spaced over the plan's subscriptions, so
 // that joiners are among them.

@@ -34,16 +34,24 @@ void judge_output_event(Duration time, const nlohmann::json& event, Subscription
 }  // namespace
 
 ProcessSubscription::ProcessSubscription(RunContext& context, Checker& checker, std::vector<size_t> indexes)
-    : context_(context), indexes_(std::move(indexes)) {
-  for (const size_t index : indexes_) {
-    streams_.try_emplace(context.plan.subscriptions[index].feed, checker);
-    get_stream(index).add_output(context.clock.read_time(), index);
-  }
-  context.record_result("lab", open_sockets().and_then([&] { return start_process(); }));
+    : context_(context), checker_(checker), indexes_(std::move(indexes)) {}
+
+void ProcessSubscription::add_output(size_t index) {
+  if (has_finished_) return;
+  const bool is_first = streams_.empty();
+  const size_t feed = context_.plan.subscriptions[index].feed;
+  if (!is_first) read_output();
+  if (streams_.contains(feed) && streams_.at(feed).is_empty() && !written_feeds_.contains(feed)) streams_.erase(feed);
+  streams_.try_emplace(feed, checker_).first->second.add_output(context_.clock.read_time(), index);
+  present_indexes_.insert(index);
+  has_unwritten_change_ = true;
+  if (!is_first) return reload_outputs();
+  context_.record_result("lab", open_sockets().and_then([&] { return start_process(); }));
 }
 
 bool ProcessSubscription::is_admitted(size_t index) const {
-  return streams_.at(context_.plan.subscriptions[index].feed).is_admitted(index);
+  const auto stream = streams_.find(context_.plan.subscriptions[index].feed);
+  return stream != streams_.end() && stream->second.is_admitted(index);
 }
 
 void ProcessSubscription::apply_event(size_t index, const PlannedEvent& event) {
@@ -51,7 +59,10 @@ void ProcessSubscription::apply_event(size_t index, const PlannedEvent& event) {
   const Duration time = context_.clock.read_time();
   read_output();
   get_stream(index).add_event(time, index, event);
-  if (std::ranges::all_of(streams_, [](const auto& entry) { return entry.second.is_empty(); })) finish();
+  if (event.action != Action::kLeave || present_indexes_.erase(index) == 0) return;
+  if (++left_count_ == indexes_.size()) return finish();
+  has_unwritten_change_ = true;
+  reload_outputs();
 }
 
 void ProcessSubscription::set_paused(bool is_paused) {
@@ -99,17 +110,49 @@ Result<> ProcessSubscription::start_process() {
                                        context_.workspace.get_profile_path(name), "--events", "-"},
                          .log_path = context_.workspace.get_log_path(name),
                          .standard_output = event_socket_.get_descriptor()};
-  for (const size_t index : indexes_) {
-    const std::string source = context_.addresses.get_subscriber_address(index).to_string();
-    options.arguments.insert(
-        options.arguments.end(),
-        {"--feed", context_.plan.feeds[context_.plan.subscriptions[index].feed].name, "--output",
-         fmt::format("udp://{}?localaddr={}", socket_.get_address().to_string(), source.substr(0, source.find(':')))});
+  if (indexes_.size() > 1) {
+    if (Result<> written = write_outputs(); !written) return written;
+    options.arguments.insert(options.arguments.end(), {"--outputs", get_outputs_path()});
+  } else {
+    const std::string& feed = context_.plan.feeds[context_.plan.subscriptions[indexes_.front()].feed].name;
+    options.arguments.insert(options.arguments.end(),
+                             {"--feed", feed, "--output", format_output_url(indexes_.front())});
   }
   options.priority = choose_subscriber_priority(context_.plan.scenario.delay);
   return context_.preload.add_clock_variables({Host::Kind::kSubscriber, indexes_.front()}, options.environment)
       .and_then([&] { return ChildProcess::start(options); })
       .map([&](std::unique_ptr<ChildProcess> process) { process_ = std::move(process); });
+}
+
+std::string ProcessSubscription::format_output_url(size_t index) const {
+  const std::string source = context_.addresses.get_subscriber_address(index).to_string();
+  return fmt::format("udp://{}?localaddr={}", socket_.get_address().to_string(), source.substr(0, source.find(':')));
+}
+
+std::filesystem::path ProcessSubscription::get_outputs_path() const {
+  return context_.workspace.get_profile_path(get_subscriber_name(indexes_.front()) + "-outputs");
+}
+
+Result<> ProcessSubscription::write_outputs() {
+  std::string text = "outputs = [\n";
+  written_feeds_.clear();
+  for (size_t position = 0; position < indexes_.size(); ++position) {
+    if (!present_indexes_.contains(indexes_[position])) continue;
+    const size_t feed = context_.plan.subscriptions[indexes_[position]].feed;
+    written_feeds_.insert(feed);
+    text += fmt::format("{{name = \"{}\", feed = \"{}\", url = \"{}\"}},\n", position, context_.plan.feeds[feed].name,
+                        format_output_url(indexes_[position]));
+  }
+  has_unwritten_change_ = false;
+  return write_run_file(get_outputs_path(), text + "]\n");
+}
+
+// One reload runs at a time, so that the process reads every version of the file, and none in part.
+void ProcessSubscription::reload_outputs() {
+  if (!has_unwritten_change_ || is_reading_outputs_ || !process_) return;
+  is_reading_outputs_ = true;
+  context_.record_result("lab", write_outputs());
+  process_->send_signal(SIGHUP);
 }
 
 void ProcessSubscription::read_output() {
@@ -146,13 +189,23 @@ void ProcessSubscription::judge_payload(Duration time, const SocketAddress& sour
 void ProcessSubscription::judge_event(Duration time, Bytes line) try {
   const nlohmann::json event = nlohmann::json::parse(line.begin(), line.end());
   const std::string name = event.at("event");
+  if (name == "outputs_rejected")
+    context_.record_result("lab", make_error("{}", event.at("reason").get<std::string>()));
+  // The first file has been read once its first output is added.
+  if (name == "outputs_reloaded" || (name == "output_added" && !std::exchange(has_started_, true))) {
+    is_reading_outputs_ = false;
+    reload_outputs();
+  }
+  if (name == "outputs_reloaded" || name == "outputs_rejected" || name == "profile_reloaded") return;
   const std::string feed = event.at("feed");
+  const nlohmann::json label = event.value("output", nlohmann::json(indexes_.size()));
+  const size_t output = label.is_string() ? std::stoul(label.get<std::string>()) : label.get<size_t>();
   for (auto& [feed_index, stream] : streams_) {
     if (context_.plan.feeds[feed_index].name != feed) continue;
     if (name == "accepted") stream.on_verdict(time, {});
     if (name == "queued") stream.on_verdict(time, read_refusal(event, Decision::kQueued));
     if (name == "refused") stream.on_verdict(time, read_refusal(event, Decision::kRefused));
-    if (const size_t output = event.value("output", indexes_.size()); output < indexes_.size())
+    if (output < indexes_.size())
       stream.check_output(indexes_[output],
                           [&](SubscriptionChecker& checker) { judge_output_event(time, event, checker); });
   }

@@ -162,14 +162,19 @@ def test_passes_through_faults_of_every_kind_with_wrong_clocks(start_run):
     assert report["peak_rss_mb"]["edge"] > 1
 
 
-def test_shared_sites_receive_each_feed_once_for_all_their_outputs(start_run):
+@pytest.mark.parametrize("process_count", ["4", "24"])
+def test_shared_sites_receive_each_feed_once_for_all_their_outputs(start_run, process_count):
     events = [
         format_event(1, "join", count=2),
         format_event(2, "impair", "access:50%", loss_percent=4.0, duration_s=1),
         format_event(3, "leave", count=4, over_s=1),
     ]
     scenario = format_scenario(5, events).replace("subscriptions = 8", "subscriptions = 24\nshared_sites = true")
-    report = start_run(scenario, "--subscriber-processes", "4").read_passed_report()
+    run = start_run(scenario, "--subscriber-processes", process_count, "--work-dir", "work")
+    report = run.read_passed_report()
+    if process_count == "24":  # Every site is a process, so each join and leave is a reload.
+        logs = "".join(path.read_text() for path in (run.directory / "work/cluster/logs").iterdir())
+        assert (logs.count("subscribing to feed"), logs.count("the output is removed")) == (26, 4)
     assert report["subscriptions"]["admitted"] == 26
     assert report["packets"]["on_time"] == report["packets"]["owed"] > 8000
     assert 1 < report["access_overhead"] < 1.5
