@@ -1,8 +1,9 @@
-// The files beside network.toml: node keys, the authority, grant records and received revocations.
+// The files beside network.toml: node keys, the authority, join tokens, grant records and received revocations.
 #include <fstream>
 
 #include "operations/admin/credential_files.h"
 #include "operations/admin/grant_record.h"
+#include "operations/admin/join_files.h"
 #include "operations/admin/revocation_file.h"
 #include "operations/admin/text_file.h"
 #include "tests/support/temporary_directory.h"
@@ -21,6 +22,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const Result<Credentials> credentials = load_node_credentials(config_path, "edge"))
     FEEDRELAY_CHECK(credentials->get_identity().is_node && credentials->get_identity().name == "edge");
   if (const Result<Authority> authority = load_authority(config_path)) authority->sign_bytes({data, size});
+  if (const Result<TokenFile> file = load_token_file(get_authority_path(config_path)))
+    FEEDRELAY_CHECK(verify_join_token(file->token).has_value());
   if (const auto records = load_grant_records(config_path))
     FEEDRELAY_CHECK(records->size() == 1 && validate_name(records->front().name));
   if (const Result<TomlDocument> document = TomlDocument::parse(text, "revocations")) {

@@ -32,10 +32,10 @@ void DocumentFetcher::set_digest(uint64_t digest) {
   request_time_ = kLongAgo;
 }
 
-std::optional<std::string> DocumentFetcher::receive_part(DocumentPart part) {
+std::optional<std::string> DocumentFetcher::receive_part(const DocumentPart& part) {
   if (request_time_ == kNever || part.digest != digest_ || part.index >= std::min<size_t>(part.count, requested_end_))
     return std::nullopt;
-  const bool is_new = parts_.try_emplace(part.index, std::move(part.text)).second;
+  const bool is_new = parts_.try_emplace(part.index, part.text).second;
   if (parts_.size() < part.count) {
     if (is_new && find_first_missing_index() >= requested_end_) request_time_ = kLongAgo;
     return std::nullopt;

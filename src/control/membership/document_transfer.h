@@ -28,7 +28,7 @@ class DocumentFetcher {
   // Starts to fetch that version, unless it is the one that was last set.
   void set_digest(uint64_t digest);
   // Returns the text once, when it is complete.
-  std::optional<std::string> receive_part(DocumentPart part);
+  std::optional<std::string> receive_part(const DocumentPart& part);
   // Returns a request if one is due.
   std::optional<DocumentRequest> poll(Instant now);
   Instant get_deadline() const { return request_time_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/loopback.h"
+#include "core/base/random.h"
 #include "core/security/revocation_list.h"
 #include "transport/connection/connection.h"
 
@@ -13,8 +14,11 @@ namespace {
 constexpr Duration kMinReviewInterval = 50ms;
 constexpr Duration kMaxReviewInterval = 500ms;
 constexpr Duration kOfferInterval = 1s;
+// After this silence, a gateway's roster is taken from another one that hears it.
+constexpr Duration kSourceTimeout = 2500ms;
+constexpr size_t kMaxUnheardGatewayCount = 128;  // They fit one message.
 constexpr Duration kRosterTimeout = 5s;
-// Longer than kRosterTimeout, so that the roster of a failed gateway does not list a stopped edge again.
+// Longer than the roster of a failed gateway lasts, so that it does not list a stopped edge again.
 constexpr Duration kStoppedRetentionTime = 10s;
 
 bool are_dialable(const std::vector<SocketAddress>& addresses) {
@@ -137,24 +141,67 @@ void EdgeRegistry::send_reply(const Enrollment& enrollment, EnrollmentVerdict ve
 }
 
 void EdgeRegistry::receive_gateway_message(Instant now, const std::string& gateway, Bytes message) {
-  const auto found = gateways_.find(gateway);
-  if (found == gateways_.end()) return;
+  if (!gateways_.contains(gateway)) return;
   skip_pause(now);
-  Gateway& sender = found->second;
   if (const auto offer = decode_message<RosterOffer>(message)) {
-    sender.heard_time = now;
-    sender.fetcher.set_digest(offer->digest);
+    receive_offer(now, gateway, *offer);
+  } else if (const auto relayed = decode_message<RelayedRosterOffer>(message)) {
+    const auto found = gateways_.find(relayed->gateway);
+    if (found == gateways_.end() || relayed->gateway == gateway) return;
+    Gateway& origin = found->second;
+    if (origin.source != gateway && now - origin.heard_time < kSourceTimeout) return;
+    origin.source = gateway;
+    origin.heard_time = now;
+    origin.fetcher.set_digest(relayed->digest);
   } else if (const auto request = decode_message<DocumentRequest>(message)) {
-    for (Buffer& part : roster_.answer_request(*request)) host_.send_to_gateway(gateway, std::move(part));
-  } else if (auto part = decode_message<DocumentPart>(message)) {
-    const std::optional<std::string> text = sender.fetcher.receive_part(std::move(*part));
-    if (!text) return;
-    sender.roster = decode_message<Roster>(Buffer(text->begin(), text->end())).value_or(Roster{});
-    std::erase_if(sender.roster.entries, [](const RosterEntry& entry) {
+    const Document* document = &roster_;
+    for (const auto& [name, other] : gateways_) {
+      if (other.document && other.document->get_digest() == request->digest) document = &*other.document;
+    }
+    for (Buffer& part : document->answer_request(*request)) host_.send_to_gateway(gateway, std::move(part));
+  } else if (const auto part = decode_message<DocumentPart>(message)) {
+    receive_part(*part);
+  }
+}
+
+void EdgeRegistry::receive_offer(Instant now, const std::string& sender, const RosterOffer& offer) {
+  Gateway& origin = gateways_.at(sender);
+  origin.source = sender;
+  origin.heard_time = now;
+  origin.fetcher.set_digest(offer.digest);
+  if (offer.unheard_gateways.empty()) return;
+  for (const auto& [name, gateway] : gateways_) {
+    if (gateway.document && is_heard_directly(now, name, gateway) &&
+        std::ranges::count(offer.unheard_gateways, hash_text(name)) > 0)
+      host_.send_to_gateway(sender, encode_message(RelayedRosterOffer{name, gateway.document->get_digest()}));
+  }
+}
+
+void EdgeRegistry::receive_part(const DocumentPart& part) {
+  for (auto& [name, gateway] : gateways_) {
+    std::optional<std::string> text = gateway.fetcher.receive_part(part);
+    if (!text) continue;
+    gateway.roster = decode_message<Roster>(Buffer(text->begin(), text->end())).value_or(Roster{});
+    std::erase_if(gateway.roster.entries, [](const RosterEntry& entry) {
       return !validate_name(entry.name) || !are_dialable(entry.edge.addresses);
     });
+    gateway.document.emplace(std::move(*text));
     has_changes_ = true;
   }
+}
+
+bool EdgeRegistry::is_heard_directly(Instant now, const std::string& name, const Gateway& gateway) {
+  return gateway.source == name && now - gateway.heard_time < kSourceTimeout;
+}
+
+void EdgeRegistry::send_offers(Instant now) {
+  offer_time_ = now + kOfferInterval;
+  RosterOffer offer{roster_.get_digest()};
+  for (const auto& [name, gateway] : gateways_) {
+    if (!is_heard_directly(now, name, gateway) && offer.unheard_gateways.size() < kMaxUnheardGatewayCount)
+      offer.unheard_gateways.push_back(hash_text(name));
+  }
+  for (const auto& [name, gateway] : gateways_) host_.send_to_gateway(name, encode_message(offer));
 }
 
 // The time in which this process did not run is no silence of its peers.
@@ -175,13 +222,11 @@ Instant EdgeRegistry::poll(Instant now) {
     expire_entries(now);
     if (std::exchange(has_changes_, false)) decide_edges(now);
   }
-  const bool offers_roster = now >= offer_time_;
-  if (offers_roster) offer_time_ = now + kOfferInterval;
+  if (now >= offer_time_) send_offers(now);
   Instant deadline = std::min(get_review_deadline(), offer_time_);
   for (auto& [name, gateway] : gateways_) {
-    if (offers_roster) host_.send_to_gateway(name, encode_message(RosterOffer{roster_.get_digest()}));
     if (now - gateway.heard_time >= kRosterTimeout) continue;
-    if (const auto request = gateway.fetcher.poll(now)) host_.send_to_gateway(name, encode_message(*request));
+    if (const auto request = gateway.fetcher.poll(now)) host_.send_to_gateway(gateway.source, encode_message(*request));
     deadline = std::min(deadline, gateway.fetcher.get_deadline());
   }
   return deadline;
@@ -208,6 +253,7 @@ void EdgeRegistry::expire_entries(Instant now) {
   for (auto& [name, gateway] : gateways_) {
     if (now - gateway.heard_time < kRosterTimeout || !heard_regions.contains(gateway.region)) continue;
     has_changes_ |= !std::exchange(gateway.roster, {}).entries.empty();
+    gateway.document.reset();
     gateway.fetcher = {};
   }
 }

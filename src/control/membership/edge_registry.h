@@ -54,8 +54,10 @@ class EdgeRegistry {
   struct Gateway {
     std::string region;
     Roster roster;
+    std::optional<Document> document;  // Of `roster`.
     DocumentFetcher fetcher;
-    Instant heard_time = kLongAgo;
+    std::string source;             // The gateway itself, or the one that relays its offers.
+    Instant heard_time = kLongAgo;  // Of the last offer from `source`.
   };
 
   void receive_request(Instant now, PeerId peer, const Identity& identity, const EnrollmentRequest& request);
@@ -64,6 +66,10 @@ class EdgeRegistry {
   bool is_listed_by_sibling(const Identity& identity) const;
   Signature sign_receipt(const Identity& identity) const;
   void send_reply(const Enrollment& enrollment, EnrollmentVerdict verdict) const;
+  void receive_offer(Instant now, const std::string& sender, const RosterOffer& offer);
+  void receive_part(const DocumentPart& part);
+  static bool is_heard_directly(Instant now, const std::string& name, const Gateway& gateway);
+  void send_offers(Instant now);
   void skip_pause(Instant now);
   void expire_entries(Instant now);
   void decide_edges(Instant now);

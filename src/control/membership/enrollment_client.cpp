@@ -119,8 +119,8 @@ class EnrollmentClient::Session final : public ConnectionHandler {
 
   void on_message(Instant now, size_t /*path_index*/, Bytes message) override {
     if (const auto reply = decode_message<EnrollmentReply>(message)) return receive_reply(now, *reply);
-    if (auto part = decode_message<DocumentPart>(message)) {
-      if (auto text = client_.config_fetcher_.receive_part(std::move(*part))) client_.config_text_ = std::move(text);
+    if (const auto part = decode_message<DocumentPart>(message)) {
+      if (auto text = client_.config_fetcher_.receive_part(*part)) client_.config_text_ = std::move(text);
     }
   }
 

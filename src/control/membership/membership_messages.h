@@ -98,10 +98,24 @@ struct Roster {
 struct RosterOffer {
   static constexpr uint8_t kType = kFirstMembershipMessageType + 2;
   uint64_t digest = 0;
+  std::vector<uint64_t>
+      unheard_gateways;  // Hashes of their names. The receiver relays the offers of those that it hears.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(digest);
+    visit(digest, unheard_gateways);
+  }
+};
+
+// The sender holds this roster of another gateway, and hears that gateway directly.
+struct RelayedRosterOffer {
+  static constexpr uint8_t kType = kFirstMembershipMessageType + 5;
+  std::string gateway;
+  uint64_t digest = 0;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(gateway, digest);
   }
 };
 

@@ -35,7 +35,7 @@ std::map<std::string, RosterDecision> merge_rosters(std::span<const RosterEntry*
   std::ranges::sort(ranking, {}, [](const RosterDecision* decision) {
     const RosterEntry& entry = decision->entry;
     return std::tuple(entry.is_silent, entry.edge.state != EdgeState::kRunning, entry.enrollment_time,
-                      std::string_view(entry.name));
+                      std::string_view{entry.name});
   });
   std::map<std::string_view, uint32_t> edge_counts;
   for (RosterDecision* decision : ranking) {

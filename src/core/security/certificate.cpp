@@ -106,7 +106,7 @@ std::optional<JoinStatement> read_token_extension(const X509* certificate) {
 }
 
 // Whoever holds the token writes the certificate, so its name, serial, times and grant are ignored.
-Result<Identity> derive_edge_identity(const X509* certificate, JoinTerms terms, bool is_node) {
+Result<Identity> derive_edge_identity(const X509* certificate, const JoinTerms& terms, bool is_node) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   if (X509_pubkey_digest(certificate, EVP_sha256(), digest.data(), nullptr) != 1)
     return make_error("certificate has no public key");
@@ -118,7 +118,7 @@ Result<Identity> derive_edge_identity(const X509* certificate, JoinTerms terms, 
                   .serial = std::move(serial),
                   .expiry = WallTime{kLatestExpiry},
                   .issue_time = terms.get_issue_time(),
-                  .token = std::move(terms)};
+                  .token = terms};
 }
 
 std::optional<GrantMessage> read_grant_extension(const X509* certificate) {
@@ -253,8 +253,8 @@ Result<Identity> read_identity(const X509* certificate) {
   if (certificate == nullptr) return make_error("certificate is missing");
   std::optional<GrantMessage> message = read_grant_extension(certificate);
   if (!message) return make_error("certificate has no valid feedrelay grant extension");
-  if (std::optional<JoinStatement> statement = read_token_extension(certificate))
-    return derive_edge_identity(certificate, std::move(statement->terms), message->is_node);
+  if (const std::optional<JoinStatement> statement = read_token_extension(certificate))
+    return derive_edge_identity(certificate, statement->terms, message->is_node);
   const std::optional<WallTime> expiry = read_time(X509_get0_notAfter(certificate));
   if (!expiry) return make_error("certificate has an invalid expiry time");
   const std::optional<WallTime> issue_time = read_time(X509_get0_notBefore(certificate));

@@ -127,8 +127,9 @@ class EnrollmentTest : public testing::Test {
   }
 
   void start_gateway(const std::string& name) {
-    const auto send = [this, name](const std::string& receiver, Buffer message) {
-      if (!is_partitioned_ && hosts_.at(receiver)->node != nullptr && random_.draw_fraction() >= loss_fraction_)
+    const auto send = [this, name](const std::string& receiver, const Buffer& message) {
+      if (!is_partitioned_ && cut_link_ != std::set{name, receiver} && hosts_.at(receiver)->node != nullptr &&
+          random_.draw_fraction() >= loss_fraction_)
         gateways_.at(receiver)->inbox.emplace(network_.get_time() + network_.one_way_delay, std::pair(name, message));
     };
     gateways_[name] = std::make_unique<TestGateway>(create_environment(*hosts_.at(name), credentials_.at(name)), send);
@@ -182,7 +183,8 @@ class EnrollmentTest : public testing::Test {
   std::map<std::string, Credentials> credentials_;
   TestGateway::Peers gateways_;
   std::list<TestEdge> edges_;
-  bool is_partitioned_ = false;
+  bool is_partitioned_ = false;  // No gateway reaches another.
+  std::set<std::string> cut_link_;
   double loss_fraction_ = 0;
   Random random_{1};
   uint64_t start_count_ = 0;
@@ -254,6 +256,18 @@ TEST_F(EnrollmentTest, TheCountHoldsIfEitherTheGatewaysOrTheEdgesSpanAPartition)
   const TestEdge& at_both = start_edge(token);
   EXPECT_TRUE(is_refused(at_both, "exhausted"));
   EXPECT_FALSE(at_sibling.has_run || at_both.has_run);
+}
+
+TEST_F(EnrollmentTest, RostersPassThroughAThirdGatewayWhileALinkIsCut) {
+  const JoinToken token = issue_test_token(1);
+  cut_link_ = {"eu-1", "eu-2"};
+  network_.run_for(10s);
+  TestEdge& edge = join_edge(token, {.gateways = {"eu-1"}});
+  EXPECT_TRUE(network_.run_until([&] { return lists_everywhere(1); }, 1500ms));
+  EXPECT_TRUE(is_refused(start_edge(token, {.gateways = {"eu-2"}}), "exhausted"));
+  // No gateway keeps the roster of a failed one alive.
+  hosts_.at("eu-1")->node = edge.host->node = nullptr;
+  EXPECT_TRUE(network_.run_until([&] { return !is_listed(edge, "eu-2") && !is_listed(edge, "us-1"); }, 9s));
 }
 
 TEST_F(EnrollmentTest, TheNewestEdgeAboveTheCountEndsWithAPartition) {
