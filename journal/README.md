@@ -87,6 +87,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Handshake](handshake.md)
 - [Packet protection](packet-protection.md)
 - [Certificates and their verification](credentials.md)
+- [Edges that join with a token](join-tokens.md)
 - [Telling everybody of a revocation](revocation.md)
 - [Limits of grants and revocation that remain](rights-limits.md)
 - [Reloading a subscriber's profile](profile-reload.md)

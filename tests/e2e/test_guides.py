@@ -27,6 +27,7 @@ ip link add switch up type bridge
 ip address add 192.0.2.254/24 dev switch
 ip address add 198.51.100.254/24 dev switch
 """
+SPARE_HOST = {"name": "spare-1", "addresses": ["192.0.2.41:7000"]}  # For a joined edge.
 ENCODER_COMMAND = """
 ffmpeg -nostdin -v error -re -f lavfi -i testsrc=size=320x180:rate=25 -t 900 -c:v mpeg2video -g 25 \
   -f mpegts 'udp://127.0.0.1:5000?pkt_size=1316' &
@@ -75,7 +76,7 @@ def install_from_source(shell):
 
 def create_hosts(shell):
     shell.run_block(CLIENT_HOST_COMMANDS)
-    for node in tomllib.loads((shell.home / "net/network.toml").read_text())["nodes"]:
+    for node in [*tomllib.loads((shell.home / "net/network.toml").read_text())["nodes"], SPARE_HOST]:
         name = node["name"]
         ips = {address.split(":")[0] for address in node["addresses"] + node.get("bulk_addresses", [])}
         commands = [
@@ -120,7 +121,8 @@ def test_guides_run_as_written(shell, install):
     create_hosts(shell)
     for block in (start, grant, publish, ENCODER_COMMAND, check, subscribe):
         shell.run_block(block)
-    for host in (shell.home / "hosts").iterdir():
+    listed_hosts = [host for host in (shell.home / "hosts").iterdir() if host.name != SPARE_HOST["name"]]
+    for host in listed_hosts:
         assert {path.name for path in (host / "etc").rglob("*.toml")} == {"network.toml", f"{host.name}.toml"}
     wait_until(lambda: read_events(events_path, "accepted"), "the subscription is accepted")
     decode_command = "ffmpeg -nostdin -v error -i {} -frames:v 25 -f framecrc - | grep -c ^0, | grep -x 25"
@@ -128,7 +130,7 @@ def test_guides_run_as_written(shell, install):
 
     for block in (*changes, replay, decode_command.format("match-1.ts")):
         shell.run_block(block)
-    for host in (shell.home / "hosts").iterdir():
+    for host in listed_hosts:
         assert (host / "unit.log").read_text().count(" is running on ") == 2, f"{host.name} was not restarted once"
     assert read_events(events_path, "signal_lost") == []
     shell.run_block(revoke)
@@ -141,7 +143,7 @@ def test_guides_run_as_written(shell, install):
 
 def test_systemd_accepts_the_units(tmp_path):
     subprocess.run(["cmake", "--install", BIN_DIRECTORY.parent, "--prefix", tmp_path], check=True)
-    for subcommand in ("relay", "archive"):
+    for subcommand in ("relay", "archive", "join"):
         unit_path = tmp_path / f"lib/systemd/system/feedrelay-{subcommand}@.service"
         unit_path.write_text(re.sub(r"(Exec\w+=)feedrelay", rf"\1{tmp_path}/bin/feedrelay", unit_path.read_text()))
         result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True)

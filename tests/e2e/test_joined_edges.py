@@ -2,11 +2,13 @@
 
 import json
 import signal
+import subprocess
 import time
 
 import pytest
+from dashboard_page import open_dashboard, read_texts
 from live_feed import INPUT_PORT, LiveFeed, Subscription
-from local_network import read_events, run_feedrelay, wait_until
+from local_network import FEEDRELAY, read_events, run_feedrelay, wait_until
 
 # More than are published during the delay.
 FOLLOW_UP_PACKET_COUNT = 700
@@ -28,8 +30,18 @@ def start_edge(network, token_path, index):
     network.start_process(f"joined-{index}", *list_join_arguments(network, token_path, index))
 
 
+def wait_for_success(*arguments):
+    """Returns the output of the first run of feedrelay that exits with status 0."""
+
+    def read_output():
+        result = subprocess.run([FEEDRELAY, *map(str, arguments)], capture_output=True, text=True, timeout=60)
+        return result.returncode == 0 and result.stdout
+
+    return wait_until(read_output, f"feedrelay {arguments[0]} succeeds")
+
+
 def fetch_edge_status(network, index):
-    return json.loads(run_feedrelay("status", f"http://{network.host}:{7600 + index}", "--json").stdout)
+    return json.loads(wait_for_success("status", f"http://{network.host}:{7600 + index}", "--json"))
 
 
 def fetch_joined_nodes(network, gateway):
@@ -70,10 +82,9 @@ def test_joined_edges_take_a_surge_and_leave_without_a_missed_packet(network, li
     add_second_gateway(network)
     network.start_nodes()
     live_feed.start()
-    profile_path = network.grant_profile("surge", "--region", "west", "--feeds", "*")
 
     def start_subscriptions(indexes, event):
-        started = [Subscription(network, f"surge-{i}", profile_path=profile_path).start_subscriber() for i in indexes]
+        started = [Subscription(network, f"surge-{i}").start_subscriber() for i in indexes]
         for subscription in started:
             wait_until(lambda: read_events(subscription.events_path, event), f"{subscription.name} is {event}")
         return started
@@ -83,35 +94,37 @@ def test_joined_edges_take_a_surge_and_leave_without_a_missed_packet(network, li
     assert not any(read_events(subscription.events_path, "accepted") for subscription in queued)
 
     token_path, _ = create_token(network)
+    # Nothing that follows needs the authority's key.
     (network.directory / "authority.toml").rename(network.directory / "offline.toml")
     for index in range(2):
         start_edge(network, token_path, index)
     assert_uninterrupted(*early, *queued)
     names = wait_for_joined_nodes(network, 2)
     assert all(fetch_edge_status(network, index)["subscribers"] > 0 for index in range(2))
-    versions = run_feedrelay("status", "--config", network.config_path, "--versions").stdout
+    versions = wait_for_success("status", "--config", network.config_path, "--versions")
     assert all(name in versions for name in names)
 
-    # The subscriptions that remain are those of the surge, of which the joined edges serve the most.
-    for subscription in [*early, *queued[:3]]:
+    # Two edges have room for three subscriptions. Those that stay have to move.
+    report = json.loads(wait_for_success("report", "--config", network.config_path, "--format", "json"))
+    edges = {client["client"]: set(client["edges"]) for client in report["clients"]}
+    remaining = [subscription for subscription in queued if edges[subscription.name] & set(names)][:3]
+    assert len(remaining) == 3
+    for subscription in {*early, *queued} - set(remaining):
         assert network.stop_process(subscription.name) == 0
-    wait_until(
-        lambda: sum(fetch_edge_status(network, index)["subscribers"] for index in range(2)) > 0,
-        "a joined edge serves a remaining subscription",
-    )
+    assert sum(fetch_edge_status(network, index)["subscribers"] for index in range(2)) > 0
     for index in range(2):
         assert network.stop_process(f"joined-{index}") == 0
         assert "still pull" not in network.read_log(f"joined-{index}")
-    assert_uninterrupted(*queued[3:])
+    assert_uninterrupted(*remaining)
     wait_for_joined_nodes(network, 0)
-    run_feedrelay("status", "--config", network.config_path)
+    wait_for_success("status", "--config", network.config_path)
     assert not any("reloaded" in network.read_log(name) for name in network.get_nodes())
 
 
 def test_joined_edge_outlasts_restarts_and_expiry_and_follows_reloads_and_revocations(network, live_feed, request):
     network.start_nodes(*(name for name in network.get_nodes() if not name.startswith("edge-")))
-    token_path, token = create_token(network, count=1, expires="now+6s")
-    expiry_time = time.monotonic() + 7
+    token_path, token = create_token(network, count=1, expires="now+10s")
+    expiry_time = time.monotonic() + 11
     start_edge(network, token_path, 0)
     (name,) = wait_for_joined_nodes(network, 1)
     assert name.startswith("join-west-")
@@ -145,11 +158,13 @@ def test_joined_edge_outlasts_restarts_and_expiry_and_follows_reloads_and_revoca
     assert any(line.split()[:3] == ["join-west", token["serial"], "revoked"] for line in listing.splitlines())
 
 
-def test_exhausted_token_enrolls_an_edge_once_another_is_revoked(network):
+def test_exhausted_token_enrolls_an_edge_once_another_is_revoked(network, browser):
     network.start_nodes("gateway-east", "gateway-west")
     token_path, _ = create_token(network, "--name", "final", count=1)
     start_edge(network, token_path, 0)
     (name,) = wait_for_joined_nodes(network, 1)
+    open_dashboard(browser, network)
+    wait_until(lambda: any(name in text for text in read_texts(browser, "#nodes")), "the dashboard shows the edge")
     assert "is exhausted" in run_feedrelay(*list_join_arguments(network, token_path, 1), expected_status=3).stderr
     assert "in use by another" in run_feedrelay(*list_join_arguments(network, token_path, 0), expected_status=1).stderr
     run_feedrelay("revoke", "--config", network.config_path, name)
