@@ -7,7 +7,7 @@
 
 namespace feedrelay {
 
-SiteController::SiteController(const ClientSetup& setup, OutputOpener::Options options, Site& site)
+SiteController::SiteController(const ClientSetup& setup, const OutputOpener::Options& options, Site& site)
     : list_path_(options.list_path),
       site_(site),
       events_(setup.events),

@@ -9,7 +9,7 @@ namespace feedrelay {
 class SiteController {
  public:
   // `options.list_path` is empty if the outputs are fixed.
-  SiteController(const ClientSetup& setup, OutputOpener::Options options, Site& site);
+  SiteController(const ClientSetup& setup, const OutputOpener::Options& options, Site& site);
 
   // One of these two starts the site.
   Result<> start_outputs(const OutputList& outputs);
