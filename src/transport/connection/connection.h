@@ -84,6 +84,8 @@ class Connection {
   virtual uint64_t get_capabilities() const { return 0; }
   // As the dialler chose it. Paths without a route count too.
   virtual size_t get_path_count() const { return 1; }
+  // DialOptions::worker_index of the dialler.
+  virtual uint8_t get_dialled_worker_byte() const { return 0; }
   // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.
   virtual const Route* find_route(size_t path_index) const = 0;
   // During on_message: how long the message has waited for the end of the handshake.

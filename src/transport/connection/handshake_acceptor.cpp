@@ -134,6 +134,7 @@ HandshakeAcceptor::HalfOpen* HandshakeAcceptor::enqueue_handshake(Instant now, c
   }
   const auto handshake = handshakes_.emplace(handshakes_.end());
   handshake->accepted.local_id = header.connection_id;
+  handshake->accepted.worker_byte = header.worker_index;
   handshake->accepted.routes.resize(header.path_count);
   handshake->accepted.routes[header.path_index] = route;
   handshake->expiry_time = now + kHalfOpenTimeout;

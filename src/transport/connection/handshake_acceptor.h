@@ -29,6 +29,7 @@ struct AcceptedHandshake {
   std::vector<std::optional<Route>> routes;  // One per path. Set where a cookie has validated the remote address.
   std::vector<EarlyDatagram> early_datagrams;
   HandshakeResult result;
+  uint8_t worker_byte = 0;
 };
 
 class HandshakeAcceptor {

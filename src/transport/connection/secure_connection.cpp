@@ -26,7 +26,7 @@ CloseReason translate_peer_reason(CloseReason reason) {
 
 void SecureConnection::start_dialling(Instant now, const DialOptions& options, ConnectionHandler& handler) {
   handler_ = &handler;
-  peer_worker_index_ = options.worker_index;
+  peer_worker_index_ = dialled_worker_byte_ = options.worker_index;
   accepts_delegated_tickets_ = options.accepts_delegated_tickets;
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index)
     set_route(path_index, options.routes[path_index]);
@@ -40,6 +40,7 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     if (const std::optional<Route>& route = handshake.routes[path_index]) set_route(path_index, *route);
   }
+  dialled_worker_byte_ = handshake.worker_byte;
   const int peer_version = handshake.result.protocol_version;
   install_keys(now, std::move(handshake.result));
   if (peer_version != kProtocolVersion) {
@@ -53,7 +54,7 @@ void SecureConnection::start_accepted(Instant now, AcceptedHandshake handshake,
     return;
   }
   count_completed_handshake();
-  set_counted(!peer_.is_node);
+  set_counted(!peer_.is_node && !peer_.token);
   handler_ = accept(now, *this);
   if (handler_ == nullptr) return close(CloseReason::kClosedByPeer);
   if (!is_resumed_) send_own_ticket(now);

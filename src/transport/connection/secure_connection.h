@@ -52,6 +52,7 @@ class SecureConnection final : public Connection {
   const Identity& get_peer() const override { return peer_; }
   uint64_t get_capabilities() const override { return peer_version_.capabilities; }
   size_t get_path_count() const override { return paths_.size(); }
+  uint8_t get_dialled_worker_byte() const override { return dialled_worker_byte_; }
   const Route* find_route(size_t path_index) const override;
   Duration get_message_wait() const override { return message_wait_; }
   bool is_address_pending(size_t path_index) const override { return paths_[path_index].challenge != nullptr; }
@@ -164,6 +165,7 @@ class SecureConnection final : public Connection {
   uint16_t next_list_number_ = 0;
   bool is_bundling_ = false;
   uint8_t peer_worker_index_ = 0;
+  uint8_t dialled_worker_byte_ = 0;
   ConnectionId local_id_;
   Instant last_input_time_;
   Instant list_pause_end_ = kLongAgo;
