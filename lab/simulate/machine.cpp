@@ -38,6 +38,8 @@ void Socket::post_task(std::function<void(Instant now)> task) {
   wake_at(machine_.get_now() + kWakeLatency);
 }
 
+uint16_t Socket::open_dial_port() { return dial_port_.emplace(machine_.allocate_port()); }
+
 void Socket::poll_node() {
   const Instant now = machine_.enter();
   unpolled_datagram_count_ = 0;
@@ -63,7 +65,7 @@ void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
 }
 
 void Socket::deliver_batch(SimulatedBatch& batch) {
-  batch.route.local.port = local_port_;
+  if (batch.route.local.port != dial_port_) batch.route.local.port = local_port_;
   if (!machine_.is_paused_ && backlog_.empty() && is_ready()) {
     cpu_.charge_wake_up(machine_.get_now());
     receive_wait_ = {};
@@ -225,7 +227,9 @@ Machine& Machine::find_port_user(uint16_t port) {
 
 Socket* Machine::find_socket(uint16_t port, uint8_t worker_byte) {
   // The sockets of a group were opened one after another.
-  const auto has_port = [&](const Socket* socket) { return socket->public_port_ == port; };
+  const auto has_port = [&](const Socket* socket) {
+    return socket->public_port_ == port || socket->dial_port_ == port;
+  };
   const auto first = std::find_if(open_sockets_.begin(), open_sockets_.end(), has_port);
   const auto count = std::find_if_not(first, open_sockets_.end(), has_port) - first;
   return count == 0 ? nullptr : first[count == 1 ? 0 : select_worker(worker_byte, count)];

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "lab/link/link_table.h"
@@ -38,6 +39,8 @@ class Socket final : public Network, private VirtualTime::Handler {
   // The same, but if the worker has no CPU time now, it polls when it has.
   void request_poll();
   WorkerCpu& get_cpu() { return cpu_; }
+  // Binds a second port, which belongs to no group. Routes with it as their local port use it.
+  uint16_t open_dial_port();
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
   bool has_zero_copy() const override { return true; }
@@ -62,6 +65,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   Node* node_ = nullptr;
   uint16_t local_port_;
   uint16_t public_port_;  // Differs from `local_port_` behind NAT.
+  std::optional<uint16_t> dial_port_;
   Duration deadline_ = kForever;
   Duration wake_time_ = kForever;  // The earliest event that is scheduled for this socket.
   size_t overdue_poll_count_ = 0;

@@ -19,11 +19,19 @@ RelayProcess::RelayProcess(World& world, size_t node_index)
 void RelayProcess::start() {
   kill_relay();
   std::vector<Environment> environments;
+  std::vector<DialAddresses> dial_addresses;
   for (Socket*& socket : sockets_) {
     socket = &machine_.open_socket(kRelayPort);
+    if (!environments.empty()) {
+      const uint16_t port = socket->open_dial_port();
+      DialAddresses& addresses = dial_addresses.emplace_back();
+      for (const SocketAddress& address : world_.config->nodes[node_index_].get_listen_addresses())
+        addresses[address] = {address.ip, port};
+    }
     environments.push_back(world_.make_environment(machine_, *socket, world_.plan.make_node_identity(node_index_)));
   }
-  relay_ = std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this));
+  relay_ =
+      std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this), std::move(dial_addresses));
   for (size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->attach_node(relay_->get_worker(index));
   host_load_ = {};
   host_load_.set_peer_count(
@@ -37,7 +45,15 @@ void RelayProcess::stop(const Event& event) {
   exit_when_drained(sockets_[0], machine_.get_now() + kDrainTimeout);
 }
 
-NodeStatus RelayProcess::get_status() { return relay_ ? relay_->get_status(machine_.enter(), 0) : NodeStatus{}; }
+NodeStatus RelayProcess::get_status() {
+  if (!relay_) return {};
+  NodeStatus status = relay_->get_status(machine_.enter(), 0);
+  for (size_t index = 1; index < sockets_.size(); ++index) {
+    const NodeStatus part = relay_->get_status(machine_.enter(), index);
+    status.feeds.insert(status.feeds.end(), part.feeds.begin(), part.feeds.end());
+  }
+  return status;
+}
 
 void RelayProcess::post(size_t worker_index, Task task) { sockets_[worker_index]->post_task(std::move(task)); }
 

@@ -14,7 +14,7 @@ class RelayProcess : public Process, private Executor {
 
   void start() override;
   void stop(const Event& event) override;
-  // Worker 0's. Empty while the process is not running.
+  // Worker 0's, with the feeds of all workers. Empty while the process is not running.
   NodeStatus get_status();
   bool is_running() const { return relay_ != nullptr; }
   // Of worker 0, since the last start.

@@ -55,12 +55,13 @@ void Shard::send_datagrams(const Socket& socket, const Route& route, std::span<c
   Machine& destination = context_.machines[remote.machine_index].find_port_user(route.remote.port);
   get_route({sender.index_, local.path_index}, {destination.index_, remote.path_index}).transmit(get_now(), transits_);
 
+  const uint16_t source_port = route.local.port == socket.dial_port_ ? route.local.port : socket.public_port_;
   const Duration send_delay = std::max(socket.cpu_.get_ready_time(get_now()), get_now()) - get_now();
   for (auto transit = transits_.begin(); transit != transits_.end();) {
     Delivery& delivery = take_delivery();
     delivery.destination = &destination;
     delivery.worker_byte = get_worker_byte(datagrams[transit->index]);
-    delivery.batch.route = {.local = route.remote, .remote = make_address(local, socket.public_port_)};
+    delivery.batch.route = {.local = route.remote, .remote = make_address(local, source_port)};
     const Duration limit = transit->arrival_time + kCoalescingInterval;
     for (; transit != transits_.end() && transit->arrival_time <= limit &&
            get_worker_byte(datagrams[transit->index]) == delivery.worker_byte;

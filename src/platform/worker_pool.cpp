@@ -16,6 +16,14 @@ constexpr size_t kMaxPendingForwardCount = 1024;
 // The buffer then holds the keyframes of all feeds at once, or their traffic during a stall of a failure timeout.
 constexpr int kExtraReceiveBytes = 3 * kDefaultSocketBufferBytes;
 
+Result<UdpSocket> open_dial_socket(const SocketAddress& listen_address, const std::vector<uint16_t>& listen_ports) {
+  Result<UdpSocket> socket = UdpSocket::open({.ip = listen_address.ip}, {.extra_receive_bytes = kExtraReceiveBytes});
+  // The port may be a listen port on another IP address. It stays bound during the next attempt.
+  if (socket && std::ranges::count(listen_ports, socket->get_address().port) > 0)
+    return open_dial_socket(listen_address, listen_ports);
+  return socket;
+}
+
 }  // namespace
 
 // The kernel steers a GRO batch by its first datagram, and a network card merges whatever one peer sends. So a worker
@@ -36,6 +44,7 @@ class WorkerPool::Worker final : public Node {
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
+    if (std::ranges::count(pool_.listen_ports_, route.local.port) == 0) return node_->receive(now, route, datagrams);
     size_t run_begin = 0;
     for (size_t index = 0; index <= datagrams.size(); ++index) {
       if (index < datagrams.size() && get_owner_index(datagrams[index]) == index_) continue;
@@ -73,11 +82,13 @@ class WorkerPool::Worker final : public Node {
   std::atomic<size_t> pending_forward_count_ = 0;
 };
 
-size_t choose_worker_count(Role role, size_t core_count) {
-  constexpr size_t kMaxEdgeWorkerCount = 8;
+size_t choose_worker_count(Role role, size_t core_count, size_t shard_count) {
+  constexpr size_t kEdgeWorkerCount = 8;
   constexpr size_t kCoresForSecondGatewayWorker = 4;
-  if (role == Role::kEdge) return std::clamp<size_t>(core_count, 1, kMaxEdgeWorkerCount);
-  return role == Role::kGateway && core_count >= kCoresForSecondGatewayWorker ? 2 : 1;
+  if (role == Role::kIngest) return 1;
+  size_t count = role == Role::kEdge ? kEdgeWorkerCount : 1;
+  if (role == Role::kGateway && core_count >= kCoresForSecondGatewayWorker) count = 2;
+  return std::clamp<size_t>(core_count, 1, std::max(count, shard_count));
 }
 
 size_t count_available_cores() {
@@ -104,6 +115,17 @@ Result<std::unique_ptr<WorkerPool>> WorkerPool::open(const std::vector<SocketAdd
     for (size_t index = 0; index < worker_count; ++index) sockets[index].push_back(std::move((*group)[index]));
   }
   std::unique_ptr<WorkerPool> pool(new WorkerPool);
+  for (const UdpSocket& socket : sockets.front()) pool->listen_ports_.push_back(socket.get_address().port);
+  for (size_t index = 1; index < worker_count; ++index) {
+    auto& dial_addresses = pool->dial_addresses_.emplace_back();
+    for (const SocketAddress& address : addresses) {
+      if (dial_addresses.contains(address)) continue;
+      Result<UdpSocket> socket = open_dial_socket(address, pool->listen_ports_);
+      if (!socket) return tl::unexpected(socket.error());
+      dial_addresses[address] = socket->get_address();
+      sockets[index].push_back(std::move(*socket));
+    }
+  }
   for (size_t index = 0; index < worker_count; ++index) {
     pool->workers_.push_back(std::make_unique<Worker>(*pool, index, std::move(sockets[index])));
   }

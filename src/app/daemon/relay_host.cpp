@@ -13,6 +13,7 @@
 #include "platform/host_environment.h"
 #include "platform/packet_splicer.h"
 #include "platform/signal_watcher.h"
+#include "roles/relay/shard_map.h"
 
 namespace feedrelay {
 namespace {
@@ -81,8 +82,9 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
   const NodeConfig& node = setup.node;
   if (node.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
-  const size_t worker_count =
-      node.worker_count > 0 ? node.worker_count : choose_worker_count(node.role, count_available_cores());
+  const size_t worker_count = node.worker_count > 0 ? node.worker_count
+                                                    : choose_worker_count(node.role, count_available_cores(),
+                                                                          count_needed_shards(*setup.config));
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
   if (!workers) return tl::unexpected(workers.error());
   Result<std::unique_ptr<SrtService>> srt = nullptr;
@@ -97,7 +99,8 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
       memory_reserver_(start_reserving_memory(setup_)),
       workers_(std::move(workers)),
       srt_(std::move(srt)),
-      relay_(create_environments(*workers_, setup_.credentials, srt_.get()), setup_.config, workers_.get()),
+      relay_(create_environments(*workers_, setup_.credentials, srt_.get()), setup_.config, workers_.get(),
+             workers_->get_dial_addresses()),
       telemetry_(setup_.node.name, setup_.config, relay_, *workers_, control_loop_,
                  [this] { return create_summary(); }),
       drain_check_(get_worker_loop(),

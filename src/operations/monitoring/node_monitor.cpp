@@ -99,6 +99,8 @@ void add_counters(Counters& total, const Counters& part, const Fields& fields) {
 void merge_sample(NodeSample& total, const NodeSample& worker) {
   total.time = std::min(total.time, worker.time);
   total.status.links.insert(total.status.links.end(), worker.status.links.begin(), worker.status.links.end());
+  total.status.feeds.insert(total.status.feeds.end(), worker.status.feeds.begin(), worker.status.feeds.end());
+  total.feed_flows.insert(worker.feed_flows.begin(), worker.feed_flows.end());
   total.status.subscriber_count += worker.status.subscriber_count;
   total.status.invalid_messages += worker.status.invalid_messages;
   add_counters(total.status.sent, worker.status.sent, kSendCounterFields);
@@ -114,6 +116,45 @@ void merge_sample(NodeSample& total, const NodeSample& worker) {
   total.udp.receive_drops += worker.udp.receive_drops;
   total.busy_fractions.push_back(worker.busy_fractions.at(0));
   total.send_rate += worker.send_rate;
+}
+
+void merge_path_measurements(NodeSample& total, const NodeSample& worker) {
+  for (const auto& [peer, rates] : worker.upstream_path_rates) {
+    std::vector<DataRate>& total_rates = total.upstream_path_rates[peer];
+    total_rates.resize(std::max(total_rates.size(), rates.size()));
+    std::ranges::transform(rates, total_rates, total_rates.begin(), std::plus{});
+  }
+  for (const auto& [peer, durations] : worker.path_fault_durations) {
+    auto& total_durations = total.path_fault_durations[peer];
+    std::ranges::transform(durations, total_durations, total_durations.begin(), std::ranges::max);
+  }
+}
+
+// The input shards of a relay each have a link to the same peer. The result has the worst state of each path.
+std::vector<LinkStatus> merge_links(const std::vector<LinkStatus>& links) {
+  std::vector<LinkStatus> merged;
+  std::map<std::pair<std::string_view, bool>, size_t> indexes;
+  for (const LinkStatus& link : links) {
+    const auto [entry, is_new] = indexes.try_emplace({link.peer, link.is_upstream}, merged.size());
+    if (is_new) {
+      merged.push_back(link);
+      continue;
+    }
+    LinkStatus& total = merged[entry->second];
+    total.is_healthy &= link.is_healthy;
+    total.feed_count += link.feed_count;
+    for (size_t index = 0; index < total.paths.size(); ++index) {
+      PathStatus& path = total.paths[index];
+      const PathStatus part = index < link.paths.size() ? link.paths[index] : PathStatus{};
+      if (path.state == PathState::kHealthy || part.state == PathState::kDown) path.state = part.state;
+      path.round_trip = std::max(path.round_trip, part.round_trip);
+      path.loss_fraction = std::max(path.loss_fraction, part.loss_fraction);
+      path.media_bytes += part.media_bytes;
+      path.capacity = std::min(path.capacity + part.capacity, kUnlimitedRate);
+      path.delivery_rate += part.delivery_rate;
+    }
+  }
+  return merged;
 }
 
 }  // namespace
@@ -182,9 +223,11 @@ NodeSample NodeMonitor::get_sample() const {
   NodeSample total = *samples.front();
   for (const std::shared_ptr<const NodeSample>& sample : std::span(samples).subspan(1)) {
     merge_sample(total, *sample);
-    if (!has_feed_per_worker_) continue;
-    total.status.feeds.insert(total.status.feeds.end(), sample->status.feeds.begin(), sample->status.feeds.end());
-    total.feed_flows.insert(sample->feed_flows.begin(), sample->feed_flows.end());
+    if (!has_feed_per_worker_) merge_path_measurements(total, *sample);
+  }
+  if (!has_feed_per_worker_) {
+    total.status.links = merge_links(total.status.links);
+    std::ranges::sort(total.status.feeds, {}, &FeedStatus::name);
   }
   const std::lock_guard lock(off_air_mutex_);
   for (auto& [name, flow] : total.feed_flows) {

@@ -47,7 +47,7 @@ class NodeMonitor {
  public:
   using StatusFunction = std::function<NodeStatus(Instant now)>;
 
-  // The workers of a relay carry the same feeds. Those of a subscriber have one each.
+  // The workers of a subscriber have one feed each, and their links stay apart. A relay's links to one peer are merged.
   explicit NodeMonitor(bool has_feed_per_worker = false) : has_feed_per_worker_(has_feed_per_worker) {}
 
   // Calls `get_status`, and `on_sample` if set, now and then on `loop` every kSampleInterval. The monitor owns the

@@ -49,7 +49,7 @@ struct PublisherStatus {
   PublisherActivity activity;
 };
 
-// One worker's view. Only worker 0 has feeds and upstream links.
+// One worker's view. Only the workers with an input shard have feeds and upstream links.
 struct NodeStatus {
   std::vector<FeedStatus> feeds;
   std::vector<LinkStatus> links;  // Links to nodes. Links to subscribers appear only in `subscriber_count` and `sent`.

@@ -9,28 +9,28 @@ namespace {
 
 // Admission times come from the clocks of several edges and regions, so only their seconds count. Within one, the feed
 // with more subscriptions goes first. A feed that only an archive pulls goes last: its publisher saves it directly.
-LoadShedder::Key make_key(const Feed& feed) {
+LoadShedder::Key make_key(const FeedLoad& feed) {
   const auto& [rank, count] = feed.demand.audience;
   const ServiceRank coarse_rank{count > 0 ? rank.negated_priority : INT64_MAX,
                                 std::chrono::floor<std::chrono::seconds>(rank.admission_time)};
-  return {coarse_rank, PeerId{uint64_t{UINT32_MAX - count} << 32 | static_cast<uint32_t>(hash_text(feed.get_name()))}};
+  return {coarse_rank, PeerId{uint64_t{UINT32_MAX - count} << 32 | static_cast<uint32_t>(hash_text(feed.name))}};
 }
 
 }  // namespace
 
-void FeedShedder::update(Instant now, WorkerLoad load, std::span<const Feed* const> feeds) {
+void FeedShedder::update(Instant now, WorkerLoad load, std::span<const FeedLoad> feeds) {
   std::map<std::string, Entry> previous_entries = std::exchange(entries_, {});
   for (const auto& [name, entry] : previous_entries) shedder_.remove_subscription(entry.key);
   DataRate max_bitrate{1};
-  for (const Feed* feed : feeds) {
-    max_bitrate = std::max(max_bitrate, feed->get_parameters().bitrate);
-    const auto [previous, is_new] = previous_entries.try_emplace(feed->get_name());
-    Entry& entry = entries_[feed->get_name()] = previous->second;
+  for (const FeedLoad& feed : feeds) {
+    max_bitrate = std::max(max_bitrate, feed.bitrate);
+    const auto [previous, is_new] = previous_entries.try_emplace(feed.name);
+    Entry& entry = entries_[feed.name] = previous->second;
     // The counts change with every move, and two feeds of one rank must not displace each other in turn.
-    if (const LoadShedder::Key key = make_key(*feed); is_new || key.rank != entry.key.rank) entry.key = key;
+    if (const LoadShedder::Key key = make_key(feed); is_new || key.rank != entry.key.rank) entry.key = key;
     while (shedder_.contains(entry.key)) entry.key.peer = PeerId{static_cast<uint64_t>(entry.key.peer) + 1};
-    shedder_.add_subscription(entry.key, get_feed_key(feed->get_name()),
-                              feed->get_parameters().bitrate * (kFeedCost + feed->demand.stream_count));
+    shedder_.add_subscription(entry.key, get_feed_key(feed.name),
+                              feed.bitrate * (kFeedCost + feed.demand.stream_count));
   }
   shedder_.set_typical_bitrate(max_bitrate);
   // Most of a feed's cost is its input, so streams that catch up show no spare capacity.
@@ -55,9 +55,12 @@ void FeedShedder::update(Instant now, WorkerLoad load, std::span<const Feed* con
   if (!has_shed_feeds) *this = {};
 }
 
-FeedShedder::State FeedShedder::get_state(const std::string& feed) const {
-  const auto entry = entries_.find(feed);
-  return entry != entries_.end() ? entry->second.state : State{};
+FeedShedder::States FeedShedder::get_states() const {
+  States states;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state.shortage != Shortage::kNone) states.emplace(name, entry.state);
+  }
+  return states;
 }
 
 }  // namespace feedrelay

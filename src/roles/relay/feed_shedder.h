@@ -10,6 +10,14 @@
 
 namespace feedrelay {
 
+// A feed with a demand for media.
+struct FeedLoad {
+  std::string name;
+  DataRate bitrate;
+  Demand demand;
+  std::optional<double> payload_bytes{};  // The mean of its packets.
+};
+
 // Each feed counts as one subscription of a LoadShedder, with the rank of the best one behind it. A feed that is shed
 // says so in its offer, so that its peers move to a sibling with room, and its subscribers know the reason of a gap. It
 // is suspended only once the node has no more slack to spend.
@@ -19,12 +27,14 @@ class FeedShedder {
     Shortage shortage = Shortage::kNone;
     bool is_suspended = false;
   };
+  using States = std::map<std::string, State>;
 
   // False while update would have no effect.
   bool needs_update(const WorkerLoad& load) const { return load.is_overloaded() || !entries_.empty(); }
-  // `feeds` are those with a demand for media. Call it a few times a second.
-  void update(Instant now, WorkerLoad load, std::span<const Feed* const> feeds);
-  State get_state(const std::string& feed) const;
+  // Call it a few times a second.
+  void update(Instant now, WorkerLoad load, std::span<const FeedLoad> feeds);
+  // Of the feeds that are shed.
+  States get_states() const;
 
  private:
   struct Entry {

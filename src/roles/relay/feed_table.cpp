@@ -14,9 +14,14 @@ constexpr int kMinSearchWidth = 2;
 // The duplicates and reviews of more searching feeds than this would be a considerable part of a node's load.
 constexpr int kFewFeeds = 4;
 constexpr Duration kPausePerFeed = 3ms;
-constexpr Duration kLoadSampleInterval = 100ms;
 
 }  // namespace
+
+std::optional<double> measure_payload_bytes(const Feed& feed) {
+  const Epoch* epoch = feed.find_newest_epoch();
+  if (epoch == nullptr || epoch->get_ring().get_packet_count() == 0) return std::nullopt;
+  return epoch->get_mean_wire_size() - kMediaOverheadBytes;
+}
 
 bool FeedTable::Entry::is_requested() const {
   return std::any_of(demands.begin(), demands.end(), [](const auto& demand) { return demand.has_value(); });
@@ -30,15 +35,11 @@ void FeedTable::set_config(std::shared_ptr<const NetworkConfig> config) {
   }
 }
 
-Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
-  const FeedConfig* config = config_->find_feed(name);
-  if (config == nullptr) return nullptr;
-  Entry& entry =
-      entries_.try_emplace(name, name, FeedParameters{config_->delay, config->bitrate}, policy_, worker_count_ + 1)
-          .first->second;
+Feed& FeedTable::open_feed(const std::string& name, const FeedParameters& parameters, size_t worker_index) {
+  Entry& entry = entries_.try_emplace(name, name, parameters, policy_, worker_count_ + 1).first->second;
   entry.demands[worker_index] = Demand{};
   update_users(entry);
-  if (worker_index > 0 && worker_index < worker_count_) {
+  if (worker_index != shard_index_ && worker_index < worker_count_) {
     const std::shared_ptr<FeedUpdate> update = make_update(entry.feed);
     update->is_snapshot = true;
     for (const auto& epoch : entry.feed.get_epochs()) {
@@ -50,7 +51,7 @@ Feed* FeedTable::open_feed(const std::string& name, size_t worker_index) {
     }
     send_update_(worker_index, update);
   }
-  return &entry.feed;
+  return entry.feed;
 }
 
 void FeedTable::set_demand(const std::string& name, size_t worker_index, const Demand& demand) {
@@ -82,8 +83,9 @@ void FeedTable::update_users(Entry& entry) {
     feed.demand = merge_demands(feed.demand, demand.value_or(Demand{}));
   if (feed.demand.first_slot < previous.first_slot) entry.scheduler.renew_pulls();
   needs_review_ |= feed.demand.first_slot != previous.first_slot || !entry.scheduler.is_active();
-  const bool logs_arrivals = std::any_of(entry.demands.begin() + 1, entry.demands.end(),
-                                         [](const auto& demand) { return demand.has_value(); });
+  const bool logs_arrivals = std::ranges::count_if(entry.demands, [](const auto& demand) {
+                               return demand.has_value();
+                             }) > (entry.demands[shard_index_] ? 1 : 0);
   if (logs_arrivals == feed.logs_arrivals) return;
   feed.logs_arrivals = logs_arrivals;
   feed.arrivals.clear();
@@ -91,13 +93,14 @@ void FeedTable::update_users(Entry& entry) {
   if (logs_arrivals) logging_entries_.push_back(&entry);
 }
 
-void FeedTable::set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap) {
+void FeedTable::set_tap(Instant now, const std::map<std::string, FeedParameters>& feeds, FeedTap* tap) {
   tap_ = tap;
   for (const auto& [name, entry] : entries_) {
-    if (std::find(feeds.begin(), feeds.end(), name) == feeds.end()) close_feed(now, name, worker_count_);
+    if (!feeds.contains(name)) close_feed(now, name, worker_count_);
   }
-  for (const std::string& name : feeds) {
-    if (open_feed(name, worker_count_) != nullptr) set_demand(name, worker_count_, {now + config_->delay / 2});
+  for (const auto& [name, parameters] : feeds) {
+    open_feed(name, parameters, worker_count_);
+    set_demand(name, worker_count_, {now + parameters.delay / 2});
   }
 }
 
@@ -118,16 +121,14 @@ void FeedTable::set_max_margin(std::optional<Duration> margin) {
   }
 }
 
-void FeedTable::shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load) {
-  if (now - shed_time_ < kLoadSampleInterval) return;
-  shed_time_ = now;
-  const WorkerLoad load = get_load();
-  if (!shedder_.needs_update(load)) return;
-  std::vector<const Feed*> feeds;
+std::vector<FeedLoad> FeedTable::list_feed_loads() const {
+  std::vector<FeedLoad> feeds;
   for (const auto& [name, entry] : entries_) {
-    if (entry.feed.demand.first_slot != kNever) feeds.push_back(&entry.feed);
+    const Feed& feed = entry.feed;
+    if (feed.demand.first_slot != kNever)
+      feeds.push_back({name, feed.get_parameters().bitrate, feed.demand, measure_payload_bytes(feed)});
   }
-  shedder_.update(now, load, feeds);
+  return feeds;
 }
 
 size_t FeedTable::count_live_feeds() const {
@@ -164,7 +165,8 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
     entry.feed.expire(now);
     const Epoch* epoch = entry.feed.find_newest_epoch();
     if (entry.is_requested()) {
-      const FeedShedder::State state = shedder_.get_state(name);
+      const auto shed = shed_feeds_.find(name);
+      const FeedShedder::State state = shed != shed_feeds_.end() ? shed->second : FeedShedder::State{};
       entry.scheduler.set_share(share);
       entry.scheduler.set_shortage(now, state.shortage, state.is_suspended);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
@@ -185,7 +187,8 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
 }
 
 std::shared_ptr<FeedUpdate> FeedTable::make_update(const Feed& feed) const {
-  auto update = std::make_shared<FeedUpdate>(FeedUpdate{feed.get_name(), feed.get_parameters(), feed.get_offer()});
+  auto update =
+      std::make_shared<FeedUpdate>(FeedUpdate{shard_index_, feed.get_name(), feed.get_parameters(), feed.get_offer()});
   for (const auto& epoch : feed.get_epochs()) update->epochs.push_back(epoch->get_info());
   update->history = feed.history;
   return update;
@@ -205,8 +208,8 @@ void FeedTable::forward_arrivals(Instant now) {
     entry->forwarded_heartbeat_slot = heartbeat_slot;
     if (entry->demands[worker_count_]) send_to_tap(now, feed);
     std::shared_ptr<FeedUpdate> update;
-    for (size_t worker_index = 1; worker_index < worker_count_; ++worker_index) {
-      if (!entry->demands[worker_index]) continue;
+    for (size_t worker_index = 0; worker_index < worker_count_; ++worker_index) {
+      if (worker_index == shard_index_ || !entry->demands[worker_index]) continue;
       if (!update) {
         update = make_update(feed);
         update->packets.assign(std::make_move_iterator(feed.arrivals.begin()),

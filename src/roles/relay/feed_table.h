@@ -1,4 +1,4 @@
-// The feeds of a relay, on worker 0: who requests each of them, and where it is pulled from.
+// The feeds of one input shard of a relay: who requests each of them, and where it is pulled from.
 #pragma once
 
 #include <functional>
@@ -14,6 +14,7 @@ namespace feedrelay {
 
 // What another worker needs to bring its replica of a feed up to date.
 struct FeedUpdate {
+  size_t shard_index = 0;
   std::string feed;
   FeedParameters parameters;
   Offer offer;
@@ -23,15 +24,20 @@ struct FeedUpdate {
   EpochHistory history;
 };
 
+// The mean of the packets that `feed` holds.
+std::optional<double> measure_payload_bytes(const Feed& feed);
+
 class FeedTable {
  public:
   using UpdateSender = std::function<void(size_t worker_index, std::shared_ptr<const FeedUpdate> update)>;
   using CandidateFinder = std::function<std::span<const RangeScheduler::Candidate>(const std::string& feed)>;
 
-  FeedTable(Role role, size_t worker_count, UpdateSender send_update)
+  // The shard runs on the worker with the index `shard_index`.
+  FeedTable(Role role, size_t shard_index, size_t worker_count, UpdateSender send_update)
       : is_ingest_(role == Role::kIngest),
         is_edge_(role == Role::kEdge),
         policy_{.hides_shared_faults = role == Role::kEdge},
+        shard_index_(shard_index),
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}
 
@@ -39,14 +45,14 @@ class FeedTable {
   void set_own_key(NodeKey key) { policy_.own_key = key; }
 
   void set_config(std::shared_ptr<const NetworkConfig> config);
-  // Null if the configuration has no such feed. Feeds stay valid for as long as the table.
-  Feed* open_feed(const std::string& name, size_t worker_index);
+  // Feeds stay valid for as long as the table.
+  Feed& open_feed(const std::string& name, const FeedParameters& parameters, size_t worker_index);
   void set_demand(const std::string& name, size_t worker_index, const Demand& demand);
   Feed* find_feed(const std::string& name);
   void close_feed(Instant now, const std::string& name, size_t worker_index);
-  void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap);
+  void set_tap(Instant now, const std::map<std::string, FeedParameters>& feeds, FeedTap* tap);
 
-  // Whether worker 0 is short of CPU time.
+  // Whether the worker is short of CPU time.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   bool is_saturated() const { return is_saturated_; }
   // Whether it has been so, or nearly so, within the last seconds.
@@ -56,8 +62,8 @@ class FeedTable {
   // See ChurnLimiter.
   void set_damped(bool is_damped) { is_damped_ = is_damped; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
-  // For a gateway or an ingest, before each review.
-  void shed_feeds(Instant now, const std::function<WorkerLoad()>& get_load);
+  std::vector<FeedLoad> list_feed_loads() const;
+  void set_shed_feeds(FeedShedder::States states) { shed_feeds_ = std::move(states); }
   size_t count_live_feeds() const;
   void forget_link(const FeedSource* link);
   // Reviews the upstream of every requested feed, and drops expired packets. Returns when to call it again.
@@ -96,6 +102,7 @@ class FeedTable {
   bool is_ingest_;
   bool is_edge_;
   RangeScheduler::Policy policy_;
+  size_t shard_index_;
   size_t worker_count_;
   UpdateSender send_update_;
   std::shared_ptr<const NetworkConfig> config_;
@@ -103,8 +110,7 @@ class FeedTable {
   std::vector<Entry*> logging_entries_;
   FeedTap* tap_ = nullptr;
   std::optional<Duration> max_margin_;
-  FeedShedder shedder_;
-  Instant shed_time_ = kLongAgo;
+  FeedShedder::States shed_feeds_;
   int searching_count_ = 0;  // The feeds that had several pulls at the last review.
   bool needs_review_ = false;
   bool is_short_of_cpu_ = false;

@@ -21,8 +21,8 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
   const double cpu_utilization = load.cpu_utilization;
   load = entry.load;
   load.cpu_utilization = cpu_utilization;
-  // The worker has all of the node's feeds, and only its share of their streams.
-  load.feed_cost *= static_cast<double>(loads_.size());
+  // The worker has its shard's share of the node's feeds, and a worker's share of their streams.
+  load.feed_cost *= static_cast<double>(loads_.size()) / static_cast<double>(shard_count_);
   const UplinkSample previous = std::exchange(uplink_samples_[worker_index], entry.uplink);
   if (const double elapsed = to_seconds(entry.uplink.time - previous.time); elapsed > 0) {
     const DataRate rate{(entry.uplink.sent_bytes - previous.sent_bytes) / elapsed};
@@ -61,6 +61,11 @@ void LoadBoard::set_utilization(size_t worker_index, double busy_fraction) {
 void LoadBoard::set_host_utilization(double busy_fraction) {
   const std::lock_guard lock(mutex_);
   host_utilization_ = busy_fraction;
+}
+
+void LoadBoard::set_shard_count(size_t shard_count) {
+  const std::lock_guard lock(mutex_);
+  shard_count_ = shard_count;
 }
 
 WorkerLoad LoadBoard::get_load() const {

@@ -37,6 +37,7 @@ class LoadBoard {
   Totals publish(Instant now, size_t worker_index, const Entry& entry, DataRate configured_rate);
   void set_utilization(size_t worker_index, double busy_fraction);
   void set_host_utilization(double busy_fraction);
+  void set_shard_count(size_t shard_count);
   WorkerLoad get_load() const;
   DataRate get_stream_rate() const;
 
@@ -52,6 +53,7 @@ class LoadBoard {
   std::vector<DataRate> guaranteed_rates_;  // The part of send_rates_ on links with a guarantee.
   double uplink_utilization_ = 0;
   double host_utilization_ = 0;
+  size_t shard_count_ = 1;
   DataRate demand_;
   DataRate send_rate_;
 };

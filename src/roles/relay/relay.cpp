@@ -18,105 +18,152 @@ constexpr size_t kMaxPendingMessages = 8192;
 }  // namespace
 
 // Joins the core and the workers, and carries each call to the thread that must run it.
-class Relay::State final : public WorkerOwner, public DownstreamPeers {
+class Relay::State final : public WorkerOwner, public CoreHost {
  public:
-  class Shard final : public Node {
+  class WorkerNode final : public Node {
    public:
-    Shard(State& state, size_t index, const Environment& environment)
-        : replicas(index > 0 ? std::make_unique<ReplicaFeedProvider>(state.feeds, *state.executor_, index) : nullptr),
-          worker(index, environment, replicas ? *replicas : static_cast<FeedProvider&>(state.table_provider_), state,
-                 state.loads),
-          state_(state) {}
+    WorkerNode(State& state, size_t index, const Environment& environment)
+        : provider(index, state.tables_, state.shard_map_, state.executor_),
+          worker(index, environment, provider, state, state.loads, state.board_),
+          time(environment.start_time),
+          state_(state),
+          index_(index),
+          environment_(environment) {}
+
+    void start_input() {
+      ShardContext context{index_, state_.shard_map_, state_.board_,
+                           index_ > 0 ? state_.dial_addresses_.at(index_ - 1) : DialAddresses{},
+                           std::bind_front(&State::forward_link_state, &state_)};
+      input.emplace(environment_, state_.role_, context, *state_.tables_[index_], worker, state_.loads);
+    }
 
     void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
-      if (replicas) replicas->set_config(config);
+      config_ = config;
+      state_.tables_[index_]->set_config(config);
+      provider.set_config(config);
+      if (input) input->set_config(now, config);
+      if (index_ == 0) state_.core->set_config(now, config);
       worker.set_config(now, config);
     }
 
     void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
-      if (!replicas) state_.core_time_ = now;
+      time = now;
       worker.receive(now, route, datagrams);
     }
 
     Instant poll(Instant now) override {
+      time = now;
       worker.measure_input_wait(now);
-      if (!replicas) state_.has_gateway_shortage_.store(state_.core->has_gateway_shortage(), std::memory_order_relaxed);
+      if (index_ == 0)
+        state_.has_gateway_shortage_.store(state_.core->has_gateway_shortage(), std::memory_order_relaxed);
       worker.set_gateway_shortage(state_.has_gateway_shortage_.load(std::memory_order_relaxed));
-      if (replicas) {
-        apply_updates(now);
-        const Instant deadline = worker.poll(now);
-        return updates.is_empty() ? deadline : now;
+      if (!input && index_ < state_.shard_map_.get_shard_count()) {
+        start_input();
+        input->set_config(now, config_);
       }
-      state_.core_time_ = now;
-      worker.set_probe_limit(state_.core->is_in_large_mesh());
-      state_.feeds.set_saturated(worker.is_overloaded(now));
-      state_.feeds.set_max_margin(worker.get_max_input_margin());
-      state_.core->set_short_of_cpu(worker.is_short_of_cpu(now));
-      // The core passes new packets to the other workers before this one starts to send. It runs again for the demand
-      // that this worker's peers have added.
-      state_.core->poll(now);
-      const Instant worker_deadline = worker.poll(now);
-      const Instant core_deadline = state_.core->poll(now);
-      return std::min({worker_deadline, core_deadline, worker.get_endpoint().poll(now)});
+      apply_updates(now);
+      const Instant deadline = input ? poll_with_input(now, *input) : worker.poll(now);
+      return updates.is_empty() ? deadline : now;
     }
 
     void check_invariants(Instant /*now*/) const override { worker.check_invariants(); }
 
-    std::unique_ptr<ReplicaFeedProvider> replicas;
+    ShardedFeedProvider provider;
     RelayWorker worker;
+    std::optional<InputShard> input;
     UpdateQueue<std::shared_ptr<const FeedUpdate>> updates;
+    Instant time;  // Of the last call.
 
    private:
+    // The shard passes new packets to the other workers before this one starts to send. It runs again for the demand
+    // that this worker's peers have added.
+    Instant poll_with_input(Instant now, InputShard& shard) {
+      const auto poll_shard = [&] {
+        const Instant deadline = shard.poll(now);
+        return index_ == 0 ? state_.core->poll(now) : deadline;
+      };
+      shard.apply_worker_load(now);
+      poll_shard();
+      const Instant worker_deadline = worker.poll(now);
+      const Instant shard_deadline = poll_shard();
+      return std::min({worker_deadline, shard_deadline, worker.get_endpoint().poll(now)});
+    }
+
     void apply_updates(Instant now) {
       for (size_t packet_count = 0; packet_count < kMaxReplicatedPacketsPerPoll;) {
         const auto update = updates.pop();
         if (!update) return;
-        replicas->apply_update(now, **update);
+        provider.apply_update(now, **update);
         packet_count += (*update)->packets.size() + 1;
       }
     }
 
     State& state_;
+    size_t index_;
+    Environment environment_;
+    std::shared_ptr<const NetworkConfig> config_;
   };
 
-  State(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor)
-      : feeds(config->find_node(environments.front().credentials.get_identity().name)->role, environments.size(),
-              [this](size_t index, std::shared_ptr<const FeedUpdate> update) {
-                if (shards[index]->updates.push(core_time_, config_->delay, std::move(update)))
-                  executor_->post(index, [](Instant /*now*/) {});
-              }),
-        loads(environments.size()),
+  State(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor,
+        std::vector<DialAddresses> dial_addresses)
+      : loads(environments.size()),
         name_(environments.front().credentials.get_identity().name),
+        role_(config->find_node(name_)->role),
         executor_(executor),
         config_(std::move(config)),
-        table_provider_(feeds),
-        core_time_(environments.front().start_time) {
-    const Instant now = environments.front().start_time;
-    const Role role = config_->find_node(name_)->role;
-    const auto delegated_keys = role == Role::kGateway ? std::make_shared<DelegatedKeys>() : nullptr;
+        dial_addresses_(std::move(dial_addresses)),
+        shard_map_(role_, environments.size(),
+                   [this](size_t index) {
+                     loads.set_shard_count(index + 1);
+                     wake_worker(index);
+                   }),
+        board_(environments.size()) {
+    FEEDRELAY_CHECK(dial_addresses_.size() + 1 == environments.size());
+    const auto delegated_keys = role_ == Role::kGateway ? std::make_shared<DelegatedKeys>() : nullptr;
     for (Environment environment : environments) {
-      environment.delegates_resumption = role == Role::kEdge;
+      const size_t index = nodes.size();
+      environment.delegates_resumption = role_ == Role::kEdge && index == 0;
       environment.delegated_keys = delegated_keys;
-      shards.push_back(std::make_unique<Shard>(*this, shards.size(), environment));
-      shards.back()->set_config(now, config_);
+      tables_.push_back(std::make_unique<FeedTable>(role_, index, environments.size(),
+                                                    std::bind_front(&State::send_update, this, index)));
+      if (role_ == Role::kGateway) tables_.back()->set_own_key(make_node_key(name_));
+      nodes.push_back(std::make_unique<WorkerNode>(*this, index, environment));
     }
-    core.emplace(environments.front(), config_, feeds, shards.front()->worker, *this);
-    core->set_config(now, config_);
+    WorkerNode& first = *nodes.front();
+    first.start_input();
+    core.emplace(environments.front(), config_, *first.input, first.worker.get_endpoint(), *this);
+    shard_map_.set_config(*config_);
+    for (const auto& node : nodes) node->set_config(environments.front().start_time, config_);
   }
 
   ~State() override {
     core.reset();
-    shards.clear();
+    nodes.clear();
   }
 
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
     if (is_stopping_ || config->find_node(name_) == nullptr) config = make_draining_config(*config);
     config_ = std::move(config);
-    core->set_config(now, config_);
-    shards.front()->set_config(now, config_);
-    for (size_t index = 1; index < shards.size(); ++index) {
-      executor_->post(index,
-                      [this, index, config = config_](Instant later) { shards[index]->set_config(later, config); });
+    shard_map_.set_config(*config_);
+    for (size_t index = 0; index < nodes.size(); ++index)
+      run_from_core(now, index,
+                    [this, index, config = config_](Instant time) { nodes[index]->set_config(time, config); });
+  }
+
+  void set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap) {
+    std::vector<std::map<std::string, FeedParameters>> shard_feeds(nodes.size());
+    const std::vector<std::string> previous_feeds = std::exchange(tapped_feeds_, {});
+    for (const std::string& name : feeds) {
+      if (const FeedConfig* feed = config_->find_feed(name)) {
+        shard_feeds[shard_map_.acquire_feed(name)][name] = {config_->delay, feed->bitrate};
+        tapped_feeds_.push_back(name);
+      }
+    }
+    for (const std::string& name : previous_feeds) shard_map_.release_feed(name);
+    for (size_t index = 0; index < shard_map_.get_shard_count(); ++index) {
+      run_from_core(now, index, [this, index, tap, own_feeds = std::move(shard_feeds[index])](Instant time) {
+        tables_[index]->set_tap(time, own_feeds, tap);
+      });
     }
   }
 
@@ -127,9 +174,8 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
 
   bool is_drained() const { return config_->find_node(name_)->is_draining && loads.get_stream_rate() == DataRate{}; }
 
-  FeedTable feeds;
   LoadBoard loads;
-  std::vector<std::unique_ptr<Shard>> shards;
+  std::vector<std::unique_ptr<WorkerNode>> nodes;
   std::optional<RelayCore> core;
 
  private:
@@ -138,6 +184,31 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
     if (config.find_node(name_) == nullptr) config.nodes.push_back(*config_->find_node(name_));
     for (NodeConfig& node : config.nodes) node.is_draining |= node.name == name_;
     return std::make_shared<const NetworkConfig>(std::move(config));
+  }
+
+  void wake_worker(size_t index) {
+    executor_->post(index, [](Instant /*now*/) {});
+  }
+
+  void send_update(size_t shard_index, size_t worker_index, std::shared_ptr<const FeedUpdate> update) {
+    const Duration delay = update->parameters.delay;
+    if (nodes[worker_index]->updates.push(nodes[shard_index]->time, delay, std::move(update)))
+      wake_worker(worker_index);
+  }
+
+  void forward_link_state(const LinkState& state) {
+    for (size_t index = 1; index < shard_map_.get_shard_count(); ++index) {
+      executor_->post(index, [&input = nodes[index]->input, state](Instant now) {
+        if (input) input->apply_link_state(now, state);
+      });
+    }
+  }
+
+  // Runs `task`, which worker 0 has made, on worker `index`.
+  template <class Task>
+  void run_from_core(Instant now, size_t index, Task task) {
+    if (index == 0) return task(now);
+    executor_->post(index, std::move(task));
   }
 
   // Runs `task`, which the worker of `peer` has made, on worker 0.
@@ -150,9 +221,9 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
   // Runs task(now, worker), which the core has made, on the worker of `peer`.
   template <class Task>
   void run_on_worker(PeerId peer, Task task) {
-    RelayWorker& worker = shards[get_worker_index(peer)]->worker;
-    if (get_worker_index(peer) == 0) return task(core_time_, worker);
-    executor_->post(get_worker_index(peer), [&worker, task = std::move(task)](Instant now) { task(now, worker); });
+    RelayWorker& worker = nodes[get_worker_index(peer)]->worker;
+    run_from_core(nodes.front()->time, get_worker_index(peer),
+                  [&worker, task = std::move(task)](Instant now) { task(now, worker); });
   }
 
   void on_peer_added(Instant now, PeerId peer, const Identity& identity) override {
@@ -187,44 +258,64 @@ class Relay::State final : public WorkerOwner, public DownstreamPeers {
                   [peer, terms](Instant now, RelayWorker& worker) { worker.set_service_terms(now, peer, terms); });
   }
   WorkerLoad get_load() const override { return loads.get_load(); }
+  std::optional<double> find_payload_bytes(const std::string& name) const override {
+    if (shard_map_.find_shard(name).value_or(0) != 0) return board_.find_payload_bytes(name);
+    const Feed* feed = tables_.front()->find_feed(name);
+    return feed != nullptr ? measure_payload_bytes(*feed) : std::nullopt;
+  }
+  void inspect_feed(Instant now, const std::string& name, std::function<void(Instant, const Feed*)> inspect,
+                    std::function<void()> on_done) override {
+    const size_t index = shard_map_.find_shard(name).value_or(0);
+    run_from_core(now, index,
+                  [this, index, name, inspect = std::move(inspect), on_done = std::move(on_done)](Instant time) {
+                    inspect(time, tables_[index]->find_feed(name));
+                    if (index == 0) return on_done();
+                    executor_->post(0, [on_done](Instant /*now*/) { on_done(); });
+                  });
+  }
 
   std::string name_;
+  Role role_;
   Executor* executor_;
   std::shared_ptr<const NetworkConfig> config_;
-  TableFeedProvider table_provider_;
+  std::vector<DialAddresses> dial_addresses_;
+  ShardMap shard_map_;
+  ShardBoard board_;
+  std::vector<std::unique_ptr<FeedTable>> tables_;  // By worker.
+  std::vector<std::string> tapped_feeds_;
   bool is_stopping_ = false;
   std::atomic<bool> has_gateway_shortage_ = false;
-  Instant core_time_;  // Of the last call on worker 0.
   std::atomic<size_t> pending_message_count_ = 0;
 };
 
 Relay::Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config,
-             Executor* executor)
-    : state_(std::make_unique<State>(environments, std::move(config), executor)) {}
+             Executor* executor, std::vector<DialAddresses> dial_addresses)
+    : state_(std::make_unique<State>(environments, std::move(config), executor, std::move(dial_addresses))) {}
 Relay::~Relay() = default;
 
-Node& Relay::get_worker(size_t worker_index) { return *state_->shards.at(worker_index); }
+Node& Relay::get_worker(size_t worker_index) { return *state_->nodes.at(worker_index); }
 
 NodeStatus Relay::get_status(Instant now, size_t worker_index) const {
   NodeStatus status;
+  if (const auto& input = state_->nodes.at(worker_index)->input) input->append_status(now, status);
   if (worker_index == 0) state_->core->append_status(now, status);
-  state_->shards.at(worker_index)->worker.append_status(status);
+  state_->nodes.at(worker_index)->worker.append_status(status);
   return status;
 }
 
 void Relay::set_utilization(size_t worker_index, double busy_fraction) {
-  state_->shards.at(worker_index)->worker.set_utilization(busy_fraction);
+  state_->nodes.at(worker_index)->worker.set_utilization(busy_fraction);
 }
 
 void Relay::set_host_utilization(double busy_fraction) { state_->loads.set_host_utilization(busy_fraction); }
 
-bool Relay::is_pacing(size_t worker_index) const { return state_->shards.at(worker_index)->worker.is_pacing(); }
+bool Relay::is_pacing(size_t worker_index) const { return state_->nodes.at(worker_index)->worker.is_pacing(); }
 
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   state_->set_config(now, std::move(config));
 }
 void Relay::set_tap(Instant now, const std::vector<std::string>& feeds, FeedTap* tap) {
-  state_->feeds.set_tap(now, feeds, tap);
+  state_->set_tap(now, feeds, tap);
 }
 void Relay::start_draining(Instant now) { state_->start_draining(now); }
 bool Relay::is_drained() const { return state_->is_drained(); }

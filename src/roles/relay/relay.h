@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -15,7 +16,7 @@
 
 namespace feedrelay {
 
-// Receives the feeds that an archive records, on worker 0.
+// Receives the feeds that an archive records, from the workers of all input shards at once.
 class FeedTap {
  public:
   virtual ~FeedTap() = default;
@@ -27,13 +28,18 @@ class FeedTap {
   virtual void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) = 0;
 };
 
-// Worker 0 pulls feeds from upstream and runs routing and admission. Every worker serves its share of the downstream
-// peers. Workers share nothing but immutable packets.
+// By listen address: a socket of one worker on the same IP address, with a port that no other worker has.
+using DialAddresses = std::map<SocketAddress, SocketAddress>;
+
+// The first workers each run an input shard, which pulls its share of the feeds from upstream. Every worker serves its
+// share of the downstream peers, and worker 0 also runs admission. Packets are immutable, and shared among the workers.
 class Relay {
  public:
   // `environments` has one entry per worker, each with that worker's Network. The node is the one in `config` that the
-  // credentials name. `executor` may be null if there is one worker.
-  Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor);
+  // credentials name. `executor` may be null if there is one worker. `dial_addresses` has one entry per
+  // worker after the first.
+  Relay(const std::vector<Environment>& environments, std::shared_ptr<const NetworkConfig> config, Executor* executor,
+        std::vector<DialAddresses> dial_addresses = {});
   ~Relay();
 
   Node& get_worker(size_t worker_index);

@@ -8,76 +8,45 @@ namespace {
 
 // In place of a worker's index, in the ID of a connection that this node has dialled.
 constexpr size_t kUpstreamMarker = 0xff;
-// News of many links arrives together.
-constexpr Duration kMinReviewInterval = 3ms;
 
 }  // namespace
 
 RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config,
-                     FeedTable& feeds, RelayWorker& worker, DownstreamPeers& peers)
+                     InputShard& input, const Endpoint& endpoint, CoreHost& host)
     : role_(config->find_node(environment.credentials.get_identity().name)->role),
       region_(config->find_node(environment.credentials.get_identity().name)->region),
-      feeds_(feeds),
-      peers_(peers),
-      endpoint_(worker.get_endpoint()),
-      router_(environment, worker.get_endpoint(), *this,
-              [&worker](const std::string& name) { return worker.find_node_link(name); }) {
+      input_(input),
+      host_(host),
+      endpoint_(endpoint),
+      router_(input.get_router()) {
+  input.set_control_listener(*this);
   if (role_ == Role::kIngest) {
     gate_.emplace(
         config->find_node(environment.credentials.get_identity().name)->venue,
-        [this](const LinkReceiver* removed_link) { feeds_.forget_link(removed_link); },
+        [this](const LinkReceiver* removed_link) { input_.get_feeds().forget_link(removed_link); },
         PublisherViews::Host{environment.credentials.get_identity().name,
-                             std::bind_front(&FeedTable::find_feed, &feeds_), [this](Bytes message) {
-                               for (const auto& [name, peer] : node_peers_) peers_.send_on_best_path(peer, message);
+                             std::bind_front(&FeedTable::find_feed, &input.get_feeds()), [this](Bytes message) {
+                               for (const auto& [name, peer] : node_peers_) host_.send_on_best_path(peer, message);
                              }});
   }
-  if (role_ == Role::kGateway) feeds_.set_own_key(make_node_key(environment.credentials.get_identity().name));
   if (role_ == Role::kGateway) admission_ = create_directory(environment, config, *this);
   if (role_ == Role::kEdge) admission_ = create_admission_control(environment, config, *this);
 }
 
 void RelayCore::set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {
   config_ = config;
-  feeds_.set_config(config);
-  router_.set_config(config, [&](Upstream& upstream) {
-    on_connection_changed(now, upstream, nullptr);
-    feeds_.forget_link(&upstream.get_link());
-  });
-  feeds_.set_in_large_mesh(router_.is_in_large_mesh());
   if (gate_) gate_->set_config(config);
   if (admission_) admission_->set_config(now, config);
   gateway_names_.clear();
   for (const NodeConfig& node : config->nodes) {
     if (node.role == Role::kGateway && node.region == region_) gateway_names_.push_back(node.name);
   }
-  review_time_ = kLongAgo;
 }
 
 Instant RelayCore::poll(Instant now) {
-  if (feeds_.needs_review()) review_time_ = std::min(review_time_, last_review_time_ + feeds_.get_review_pause());
-  if (now >= review_time_) review(now);
-  feeds_.forward_arrivals(now);
   poll_time_ = now;
   const Instant admission_deadline = admission_ ? admission_->poll(now) : kNever;
-  return std::min({review_time_, admission_deadline, report_forwarder_.poll(now)});
-}
-
-void RelayCore::review(Instant now) {
-  last_review_time_ = now;
-  router_.review_churn(now, feeds_.count_live_feeds(), feeds_.is_saturated());
-  feeds_.set_damped(router_.is_damped());
-  bool has_health_changed = false;
-  review_time_ = router_.review(now, has_health_changed);
-  if (has_health_changed && admission_) admission_->review_gateways();
-  if (role_ == Role::kGateway || role_ == Role::kIngest) feeds_.shed_feeds(now, [this] { return peers_.get_load(); });
-  RangeScheduler::Candidate publisher;
-  const Instant feed_deadline =
-      feeds_.review(now, [&](const std::string& feed) -> std::span<const RangeScheduler::Candidate> {
-        if (!gate_) return router_.find_candidates(feed);
-        publisher.source = gate_->find_link(feed);
-        return {&publisher, publisher.source != nullptr ? 1U : 0U};
-      });
-  review_time_ = std::min({review_time_, feed_deadline, router_.poll(now), gate_ ? gate_->poll(now) : kNever});
+  return std::min({input_.get_deadline(), admission_deadline, report_forwarder_.poll(now)});
 }
 
 void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
@@ -111,7 +80,6 @@ void RelayCore::receive_message(Instant now, PeerId peer, Bytes message) {
 }
 
 void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) {
-  review_time_ = kLongAgo;
   if (role_ != Role::kEdge) return;
   if (upstream.peer_id)
     admission_->remove_peer(now, *std::exchange(upstream.peer_id, std::nullopt), CloseReason::kClosedByPeer);
@@ -120,16 +88,12 @@ void RelayCore::on_connection_changed(Instant now, Upstream& upstream, const Con
   admission_->add_peer(now, *upstream.peer_id, connection->get_peer());
 }
 
-void RelayCore::on_link_news(Instant now) {
-  review_time_ = std::min(review_time_,
-                          std::max(now, last_review_time_ + std::max(kMinReviewInterval, feeds_.get_review_pause())));
+void RelayCore::on_health_changed() {
+  if (admission_) admission_->review_gateways();
 }
 
 void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes message) {
-  bool has_changed = false;
-  if (!router_.receive_link_state(now, upstream, message, has_changed))
-    dispatch_message(now, upstream.peer_id, &upstream.get_options().peer_name, message);
-  if (has_changed) on_link_news(now);
+  dispatch_message(now, upstream.peer_id, &upstream.get_options().peer_name, message);
 }
 
 // `node_name` is null for a client.
@@ -159,59 +123,68 @@ void RelayCore::route_ingest_report(Instant now, const std::string& sender, Byte
     gate_->receive_report(now, sender, *report);
   } else {
     // Only a standby needs the coverage, and without it the sender learns nothing from its own report.
-    const bool is_paired = report->is_paired;
-    const Feed* const feed = feeds_.find_feed(report->feed);
-    report->coverage = feed != nullptr && is_paired ? describe_coverage(now, *feed) : std::nullopt;
-    report->last_packet = feed != nullptr && report->needs_last_packet ? find_last_packet(*feed) : std::nullopt;
-    if (report->last_packet)
-      report->last_packet->time = to_local_time(report->last_packet->time, now, report->send_time);
-    const bool is_returned = is_paired || report->needs_last_packet;
-    const Buffer forwarded = encode_message(*report);
-    if (config_->find_feed(report->feed) != nullptr) ingest_views_.add_report(now, *report, config_->delay);
-    std::optional<Buffer> answer;
-    if (report->needs_last_packet) {
-      report->view = ingest_views_.find_view(now, *report).value_or(PublisherView{});
-      answer = encode_message(*report);
-    }
-    for (const NodeConfig& node : config_->nodes) {
-      if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_returned)) continue;
-      if (Upstream* upstream = router_.find_upstream(node.name))
-        upstream->get_link().send_message(&node == ingest && answer ? *answer : forwarded);
-    }
+    report->coverage.reset();
+    report->last_packet.reset();
+    if (!report->is_paired && !report->needs_last_packet) return forward_ingest_report(now, *report);
+    const auto shared = std::make_shared<IngestReport>(std::move(*report));
+    host_.inspect_feed(
+        now, shared->feed,
+        [shared](Instant time, const Feed* feed) {
+          if (feed != nullptr && shared->is_paired) shared->coverage = describe_coverage(time, *feed);
+          if (feed != nullptr && shared->needs_last_packet) shared->last_packet = find_last_packet(*feed);
+        },
+        [this, now, shared] { forward_ingest_report(now, *shared); });
+  }
+}
+
+void RelayCore::forward_ingest_report(Instant arrival_time, IngestReport& report) {
+  const NodeConfig* const ingest = config_->find_node(report.ingest_name);
+  if (ingest == nullptr) return;
+  if (report.last_packet)
+    report.last_packet->time = to_local_time(report.last_packet->time, arrival_time, report.send_time);
+  const bool is_returned = report.is_paired || report.needs_last_packet;
+  const Buffer forwarded = encode_message(report);
+  if (config_->find_feed(report.feed) != nullptr) ingest_views_.add_report(arrival_time, report, config_->delay);
+  std::optional<Buffer> answer;
+  if (report.needs_last_packet) {
+    report.view = ingest_views_.find_view(arrival_time, report).value_or(PublisherView{});
+    answer = encode_message(report);
+  }
+  for (const NodeConfig& node : config_->nodes) {
+    if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_returned)) continue;
+    if (Upstream* upstream = router_.find_upstream(node.name))
+      upstream->get_link().send_message(&node == ingest && answer ? *answer : forwarded);
   }
 }
 
 void RelayCore::forward_acknowledgement(Bytes message) {
   const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message);
   if (acknowledgement && report_forwarder_.has_client(acknowledgement->peer))
-    peers_.send_on_all_paths(acknowledgement->peer, message);
+    host_.send_on_all_paths(acknowledgement->peer, message);
 }
 
 void RelayCore::send_message(PeerId peer, Bytes message) {
   if (get_worker_index(peer) != kUpstreamMarker) {
-    peers_.send_on_all_paths(peer, message);
+    host_.send_on_all_paths(peer, message);
   } else if (Upstream* upstream = router_.find_upstream(peer);
              upstream != nullptr && upstream->get_connection() != nullptr) {
     upstream->get_connection()->send_on_all_paths(message);
     // The answers to an edge's reports show a gateway's restart before a slow probe does. An unanswered report is
     // repeated, so only the repetition has to set a timer.
     const Instant deadline = upstream->expect_message(poll_time_ + kEdgeReportTimeout);
-    if (deadline < poll_time_ + kEdgeReportTimeout && deadline > poll_time_)
-      review_time_ = std::min(review_time_, deadline);
+    if (deadline < poll_time_ + kEdgeReportTimeout && deadline > poll_time_) input_.request_review(deadline);
   }
 }
 
 void RelayCore::send_telemetry(const std::string& peer, Bytes message) {
   if (const auto downstream = node_peers_.find(peer); downstream != node_peers_.end()) {
-    peers_.send_on_best_path(downstream->second, message);
+    host_.send_on_best_path(downstream->second, message);
   } else if (Upstream* upstream = router_.find_upstream(peer)) {
     upstream->get_link().send_message(message);
   }
 }
 
 void RelayCore::append_status(Instant now, NodeStatus& status) const {
-  feeds_.append_status(now, status.feeds);
-  router_.append_status(now, status.links);
   if (gate_) gate_->append_status(now, status);
   if (admission_) status.admission = admission_->get_status(now);
   status.invalid_messages += invalid_message_count_;

@@ -1,4 +1,4 @@
-// The part of a relay that runs on worker 0 only: it pulls feeds, and hosts routing and admission.
+// The part of a relay that runs on worker 0 only: admission, publishers and telemetry.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,37 +9,34 @@
 #include "control/admission/protocol/admission_service.h"
 #include "roles/ingest/ingest_view_cache.h"
 #include "roles/ingest/publisher_gate.h"
-#include "roles/relay/feed_table.h"
-#include "roles/relay/relay_worker.h"
+#include "roles/relay/input_shard.h"
 #include "roles/relay/report_forwarder.h"
-#include "roles/relay/upstream_router.h"
 
 namespace feedrelay {
 
-// How the core reaches the downstream peers of any worker.
-class DownstreamPeers {
+// How the core reaches the downstream peers and the feeds of any worker.
+class CoreHost {
  public:
-  virtual ~DownstreamPeers() = default;
+  virtual ~CoreHost() = default;
   virtual void send_on_all_paths(PeerId peer, Bytes message) = 0;
   virtual void send_on_best_path(PeerId peer, Bytes message) = 0;
   virtual void set_service_terms(PeerId peer, const ServiceTerms& terms) = 0;
   virtual WorkerLoad get_load() const = 0;
+  virtual std::optional<double> find_payload_bytes(const std::string& feed) const = 0;
+  // Runs `inspect` on the worker that receives the feed `name`, with null if there is none, and then `on_done` on
+  // worker 0.
+  virtual void inspect_feed(Instant now, const std::string& name, std::function<void(Instant, const Feed*)> inspect,
+                            std::function<void()> on_done) = 0;
 };
 
-class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
+class RelayCore final : public ControlListener, public RelayAdmissionHost {
  public:
-  RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config, FeedTable& feeds,
-            RelayWorker& worker, DownstreamPeers& peers);
+  RelayCore(const Environment& environment, const std::shared_ptr<const NetworkConfig>& config, InputShard& input,
+            const Endpoint& endpoint, CoreHost& host);
 
   void set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config);
-  // See Scheduler::is_short_of_cpu.
-  void set_short_of_cpu(bool is_short_of_cpu) {
-    feeds_.set_short_of_cpu(is_short_of_cpu);
-    router_.set_short_of_cpu(is_short_of_cpu);
-  }
   // As in LinkProgress.
   bool has_gateway_shortage() const { return router_.has_gateway_shortage(); }
-  bool is_in_large_mesh() const { return router_.is_in_large_mesh(); }
   Instant poll(Instant now);
   void append_status(Instant now, NodeStatus& status) const;
 
@@ -52,38 +49,36 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   void set_telemetry_handler(Relay::TelemetryHandler handler) { telemetry_handler_ = std::move(handler); }
   void send_telemetry(const std::string& peer, Bytes message);
   void set_enrollment_handler(Relay::EnrollmentHandler handler) { enrollment_handler_ = std::move(handler); }
-  void send_to_client(PeerId peer, Bytes message) { peers_.send_on_all_paths(peer, message); }
+  void send_to_client(PeerId peer, Bytes message) { host_.send_on_all_paths(peer, message); }
 
  private:
   void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
-  void on_link_news(Instant now) override;
+  void on_health_changed() override;
+  PublisherGate* find_publisher_gate() override { return gate_ ? &*gate_ : nullptr; }
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
   void send_message(PeerId peer, Bytes message) override;
-  void set_service_terms(PeerId peer, const ServiceTerms& terms) override { peers_.set_service_terms(peer, terms); }
+  void set_service_terms(PeerId peer, const ServiceTerms& terms) override { host_.set_service_terms(peer, terms); }
   WorkerLoad get_load() const override {
-    WorkerLoad load = peers_.get_load();
+    WorkerLoad load = host_.get_load();
     load.has_gateway_shortage = has_gateway_shortage();
     return load;
   }
   std::optional<double> find_payload_bytes(const std::string& name) const override {
-    const Feed* feed = feeds_.find_feed(name);
-    const Epoch* epoch = feed != nullptr ? feed->find_newest_epoch() : nullptr;
-    if (epoch == nullptr || epoch->get_ring().get_packet_count() == 0) return std::nullopt;
-    return epoch->get_mean_wire_size() - kMediaOverheadBytes;
+    return host_.find_payload_bytes(name);
   }
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);
+  void forward_ingest_report(Instant arrival_time, IngestReport& report);
   void forward_acknowledgement(Bytes message);
-  void review(Instant now);
 
   Role role_;
   std::string region_;
   std::shared_ptr<const NetworkConfig> config_;
-  FeedTable& feeds_;
-  DownstreamPeers& peers_;
+  InputShard& input_;  // Shard 0.
+  CoreHost& host_;
   const Endpoint& endpoint_;
-  UpstreamRouter router_;
+  const UpstreamRouter& router_;
   std::optional<PublisherGate> gate_;
   IngestViewCache ingest_views_;
   std::unique_ptr<RelayAdmissionService> admission_;
@@ -100,8 +95,6 @@ class RelayCore final : public UpstreamListener, public RelayAdmissionHost {
   uint64_t upstream_peer_count_ = 0;
   uint64_t invalid_message_count_ = 0;
   Instant poll_time_ = kLongAgo;
-  Instant review_time_ = kLongAgo;
-  Instant last_review_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -4,12 +4,13 @@
 
 #include "control/admission/protocol/admission_messages.h"
 #include "roles/protocol/delivery_messages.h"
+#include "roles/relay/shard_map.h"
 #include "transport/connection/input_wait.h"
 
 namespace feedrelay {
 namespace {
 
-// Admission messages are queued for worker 0, which also pulls every feed. A subscriber sends a few a second.
+// Admission messages are queued for worker 0, which also pulls feeds. A subscriber sends a few a second.
 constexpr DataRate kMaxClientMessageRate{500};
 // An edge that has been removed from the configuration needs its feeds until its subscribers have moved.
 constexpr Duration kUnlistedNodeTimeout = 30s;
@@ -25,6 +26,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
   PeerId id;
   Connection& connection;
   std::string node_name;               // Empty for a client.
+  size_t shard_index = 0;              // Of a node. The rest of the relay knows only the peer of shard 0.
   size_t last_path_index = kMaxPaths;  // Of an admission message.
   bool repeats_path = false;           // The message before it took the same path.
   Instant unlisted_deadline = kNever;  // When a node that has left the configuration is disconnected.
@@ -33,7 +35,7 @@ class RelayWorker::Peer final : public ConnectionHandler {
 
  private:
   void on_message(Instant now, size_t path_index, Bytes message) override {
-    if (message.front() >= kFirstAdmissionMessageType && is_within_rate(now)) {
+    if (message.front() >= kFirstAdmissionMessageType && shard_index == 0 && is_within_rate(now)) {
       repeats_path = std::exchange(last_path_index, path_index) == path_index;
       if (!is_stale_repetition(now, message)) worker_.owner_.on_peer_message(now, id, message);
     } else if (!link || !link->receive_message(now, path_index, message)) {
@@ -72,16 +74,15 @@ class RelayWorker::Peer final : public ConnectionHandler {
 };
 
 RelayWorker::RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner,
-                         LoadBoard& loads)
+                         LoadBoard& loads, ShardBoard& board)
     : index_(index),
       name_(environment.credentials.get_identity().name),
       owner_(owner),
       loads_(loads),
+      board_(board),
       network_(*environment.network),
       endpoint_(environment, [this](Instant now, Connection& connection) { return accept(now, connection); }),
-      scheduler_(feeds, mix_bits(environment.seed + index)) {
-  if (index == 0) scheduler_.set_receives_feeds();
-}
+      scheduler_(feeds, mix_bits(environment.seed + index)) {}
 
 RelayWorker::~RelayWorker() = default;
 
@@ -93,8 +94,8 @@ void RelayWorker::set_config(Instant now, std::shared_ptr<const NetworkConfig> c
   scheduler_.set_draining(self_->is_draining);
   endpoint_.set_revoked_serials(now, config_->revoked_serials);
   if (!previous) return;
-  for (const auto& [name, peer] : node_peers_) {
-    const bool is_listed = config_->find_node(name) != nullptr;
+  for (const auto& [key, peer] : node_peers_) {
+    const bool is_listed = config_->find_node(peer->node_name) != nullptr;
     peer->unlisted_deadline = is_listed ? kNever : std::min(peer->unlisted_deadline, now + kUnlistedNodeTimeout);
   }
   close_unlisted_nodes(now);
@@ -121,8 +122,11 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
   Peer& peer = *(peers_[id] = std::make_unique<Peer>(*this, id, connection));
   if (identity.is_node || self_->role == Role::kEdge) peer.link.emplace(now, scheduler_, connection);
   if (identity.is_node) {
-    // A node always dials the same worker, so this finds the connection from before its restart.
-    if (const auto previous = node_peers_.find(identity.name); previous != node_peers_.end()) {
+    const NodeConfig* node = config_->find_node(identity.name);
+    peer.shard_index = get_shard_index(identity.name, node != nullptr && node->role == Role::kGateway,
+                                       connection.get_dialled_worker_byte());
+    // A shard always dials the same worker, so this finds the connection from before its restart.
+    if (const auto previous = node_peers_.find({identity.name, peer.shard_index}); previous != node_peers_.end()) {
       previous->second->connection.close();
       remove_peer(now, *previous->second, CloseReason::kClosedByPeer);
     }
@@ -130,18 +134,20 @@ ConnectionHandler* RelayWorker::accept(Instant now, Connection& connection) {
     if (self_->role == Role::kGateway && config_->find_node(identity.name)->region == self_->region)
       peer.link->set_regional();
     peer.node_name = identity.name;
-    node_peers_[identity.name] = &peer;
+    node_peers_[{identity.name, peer.shard_index}] = &peer;
+    share_path_rates(peer);
   }
-  owner_.on_peer_added(now, id, identity);
+  if (peer.shard_index == 0) owner_.on_peer_added(now, id, identity);
   return &peer;
 }
 
 void RelayWorker::remove_peer(Instant now, Peer& peer, CloseReason reason) {
   peer.link.reset();
   suspended_count_ -= peer.is_suspended ? 1 : 0;
-  node_peers_.erase(peer.node_name);
+  if (!peer.node_name.empty()) board_.exchange_outbound_demand(peer.node_name, peer.shard_index, {});
+  node_peers_.erase({peer.node_name, peer.shard_index});
   removed_peers_.push_back(std::move(peers_.extract(peer.id).mapped()));
-  owner_.on_peer_removed(now, peer.id, reason);
+  if (peer.shard_index == 0) owner_.on_peer_removed(now, peer.id, reason);
 }
 
 void RelayWorker::close_unlisted_nodes(Instant now) {
@@ -191,11 +197,21 @@ void RelayWorker::set_service_terms(Instant now, PeerId peer, const ServiceTerms
 }
 
 LinkSender* RelayWorker::find_node_link(const std::string& name) const {
-  const auto entry = node_peers_.find(name);
+  const auto entry = node_peers_.find({name, 0});
   return entry != node_peers_.end() ? &*entry->second->link : nullptr;
 }
 
+// UpstreamRouter does the same for the link to a gateway's shard 0.
+void RelayWorker::share_path_rates(Peer& peer) {
+  if (peer.shard_index == 0 || !peer.link || (config_->path_rates.empty() && !peer.link->has_shared_rates())) return;
+  const NodeConfig* node = config_->find_node(peer.node_name);
+  if (node == nullptr || node->region == self_->region) return;
+  peer.link->set_shared_rates(
+      config_->path_rates, board_.exchange_outbound_demand(peer.node_name, peer.shard_index, peer.link->get_demand()));
+}
+
 void RelayWorker::publish_load(Instant now) {
+  for (const auto& [key, peer] : node_peers_) share_path_rates(*peer);
   LoadBoard::Entry entry{scheduler_.get_load(), scheduler_.get_uplink_sample(), scheduler_.get_demand()};
   const bool has_waiting_links = self_->role != Role::kEdge && entry.uplink.demand > scheduler_.get_uplink_rate();
   entry.uplink.waiting_count = suspended_count_ + scheduler_.get_shed_feed_count() + (has_waiting_links ? 1 : 0);
@@ -224,7 +240,11 @@ Instant RelayWorker::poll(Instant now) {
 }
 
 void RelayWorker::append_status(NodeStatus& status) const {
-  for (const auto& [name, peer] : node_peers_) status.links.push_back(peer->link->get_status());
+  for (const auto& [key, peer] : node_peers_) {
+    if (peer->unlisted_deadline != kNever && !peer->link->has_live_streams()) continue;
+    // A node that has restarted need not start the same shards again.
+    if (peer->shard_index == 0 || peer->link->has_live_streams()) status.links.push_back(peer->link->get_status());
+  }
   for (const auto& [id, peer] : peers_) {
     if (peer->node_name.empty() && peer->link && peer->link->has_live_streams()) ++status.subscriber_count;
   }

@@ -10,6 +10,7 @@
 #include "core/config/network_config.h"
 #include "roles/protocol/status.h"
 #include "roles/relay/load_board.h"
+#include "roles/relay/shard_board.h"
 #include "transport/connection/input_wait.h"
 #include "transport/link/scheduler.h"
 
@@ -32,11 +33,13 @@ constexpr size_t get_worker_index(PeerId peer) { return static_cast<uint64_t>(pe
 
 class RelayWorker {
  public:
-  RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner, LoadBoard& loads);
+  RelayWorker(size_t index, const Environment& environment, FeedProvider& feeds, WorkerOwner& owner, LoadBoard& loads,
+              ShardBoard& board);
   ~RelayWorker();
 
   Endpoint& get_endpoint() { return endpoint_; }
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
+  void set_receives_feeds() { scheduler_.set_receives_feeds(); }
   void set_utilization(double busy_fraction) {
     endpoint_.set_utilization(busy_fraction);
     scheduler_.set_utilization(busy_fraction);
@@ -64,7 +67,7 @@ class RelayWorker {
   void send_on_all_paths(PeerId peer, Bytes message);
   void send_on_best_path(PeerId peer, Bytes message);
   void set_service_terms(Instant now, PeerId peer, const ServiceTerms& terms);
-  // The link to the node `name`, if this worker serves it.
+  // The link to shard 0 of the node `name`, if this worker serves it.
   LinkSender* find_node_link(const std::string& name) const;
   void append_status(NodeStatus& status) const;
 
@@ -76,11 +79,13 @@ class RelayWorker {
   void remove_peer(Instant now, Peer& peer, CloseReason reason);
   void close_unlisted_nodes(Instant now);
   void publish_load(Instant now);
+  void share_path_rates(Peer& peer);
 
   size_t index_;
   std::string name_;
   WorkerOwner& owner_;
   LoadBoard& loads_;
+  ShardBoard& board_;
   const Network& network_;
   std::shared_ptr<const NetworkConfig> config_;
   const NodeConfig* self_ = nullptr;
@@ -89,9 +94,9 @@ class RelayWorker {
 
   uint64_t peer_count_ = 0;
   absl::flat_hash_map<PeerId, std::unique_ptr<Peer>> peers_;
-  std::map<std::string, Peer*> node_peers_;
-  std::vector<std::unique_ptr<Peer>> removed_peers_;  // Destroyed once no callback of theirs is running.
-  Instant unlisted_deadline_ = kNever;                // The earliest of the peers.
+  std::map<std::pair<std::string, size_t>, Peer*> node_peers_;  // By name and shard index.
+  std::vector<std::unique_ptr<Peer>> removed_peers_;            // Destroyed once no callback of theirs is running.
+  Instant unlisted_deadline_ = kNever;                          // The earliest of the peers.
   uint64_t invalid_message_count_ = 0;
   size_t received_count_ = 0;  // Datagrams since the last poll.
   size_t suspended_count_ = 0;

@@ -1,4 +1,4 @@
-// Carries a relay's feed updates from worker 0 to another worker, apart from its control tasks.
+// Carries a relay's feed updates from its input shards to one worker, apart from its control tasks.
 #pragma once
 
 #include <atomic>

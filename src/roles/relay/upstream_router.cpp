@@ -55,20 +55,37 @@ bool UpstreamRouter::is_upstream(const NodeConfig& node) const {
   return node.role == Role::kGateway && is_local;
 }
 
+std::set<std::string> UpstreamRouter::list_own_venues() const {
+  std::set<std::string> venues;
+  for (const FeedConfig& feed : config_->feeds) {
+    if (context_.shard_map.find_shard(feed.name) == context_.shard_index) venues.insert(feed.venue);
+  }
+  return venues;
+}
+
+DialOptions UpstreamRouter::make_dial_options(const NodeConfig& node) const {
+  DialOptions options{node.name, config_->get_routes(*self_, node),
+                      get_shard_worker_byte(self_->name, self_->role == Role::kGateway, context_.shard_index)};
+  if (context_.shard_index == 0) return options;
+  for (Route& route : options.routes) route.local = context_.dial_addresses.at(route.local);
+  return options;
+}
+
 void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
                                 const std::function<void(Upstream&)>& on_remove) {
   const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
   self_ = config_->find_node(environment_.credentials.get_identity().name);
   const bool is_gateway = self_->role == Role::kGateway;
   const Duration idle_interval = get_idle_interval(*config_, *self_);
-  const auto worker_index = static_cast<uint8_t>(is_gateway ? 0 : hash_text(self_->name));
+  const std::set<std::string> venues = context_.shard_index > 0 ? list_own_venues() : std::set<std::string>{};
 
   std::map<std::string, std::unique_ptr<Upstream>> upstreams;
   gateways_.clear();
   for (const NodeConfig& node : config_->nodes) {
     if (!is_upstream(node)) continue;
+    if (node.role == Role::kIngest && context_.shard_index > 0 && !venues.contains(node.venue)) continue;
     if (node.role == Role::kGateway) gateways_.push_back(&node);
-    const DialOptions options{node.name, config_->get_routes(*self_, node), worker_index};
+    const DialOptions options = make_dial_options(node);
     const auto held = upstreams_.find(node.name);
     if (held != upstreams_.end() && held->second->get_options().routes == options.routes) {
       held->second->get_link().set_timing(config_->delay, idle_interval);
@@ -113,9 +130,19 @@ bool UpstreamRouter::receive_link_state(Instant now, const Upstream& sender, Byt
   if (!state || !link_states_ || !is_from_gateway) return false;
   if (state->origin == make_node_key(self_->name)) return true;
   const uint64_t version = link_states_->get_version();
-  if (link_states_->update(now, *state) && !is_damped_) send_link_state(*state, message);
+  if (link_states_->update(now, *state)) {
+    if (!is_damped_) send_link_state(*state, message);
+    context_.on_link_state(*state);
+  }
   has_changed = link_states_->get_version() != version;
   return true;
+}
+
+bool UpstreamRouter::apply_link_state(Instant now, const LinkState& state) {
+  if (!link_states_) return false;
+  const uint64_t version = link_states_->get_version();
+  link_states_->update(now, state);
+  return link_states_->get_version() != version;
 }
 
 void UpstreamRouter::send_link_state(const LinkState& state, Bytes message) {
@@ -131,8 +158,10 @@ void UpstreamRouter::publish_link_state(Instant now) {
     LinkState state{make_node_key(self_->name), static_cast<uint16_t>(part_index), environment_.get_wall_time(now)};
     for (size_t count = 0; count < LinkState::kMaxLinks && upstream != upstreams_.end(); ++count, ++upstream) {
       LinkReceiver& link = upstream->second->get_link();
-      if (link.is_healthy(now) && link.is_confirmed())
-        state.links.push_back({make_node_key(upstream->first), link.measure_load(now)});
+      if (!link.is_healthy(now) || !link.is_confirmed()) continue;
+      const DataRate other_shards_demand =
+          config_->path_rates.empty() ? DataRate{} : context_.board.sum_inbound_demand(upstream->first);
+      state.links.push_back({make_node_key(upstream->first), link.measure_load(now) + other_shards_demand});
     }
     publish_part(now, own_parts_[part_index], std::move(state));
   }
@@ -154,6 +183,7 @@ void UpstreamRouter::publish_part(Instant now, OwnPart& part, LinkState state) {
   if (is_short_of_cpu_ || is_in_large_mesh()) part.budget.spend(now, config_->delay, kLinkStateCost);
   part.state = std::move(state);
   link_states_->update(now, part.state);
+  context_.on_link_state(part.state);
   send_link_state(part.state, encode_message(part.state));
 }
 
@@ -210,25 +240,41 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   }
   if (!link_states_) return kNever;
   link_states_->expire(now);
-  publish_link_state(now);
+  if (context_.shard_index == 0) publish_link_state(now);
   if (route_version_ != link_states_->get_version() && now >= route_budget_.get_ready_time()) {
     route_version_ = link_states_->get_version();
     if (is_short_of_cpu_ || is_in_large_mesh())
       route_budget_.spend(now, config_->delay, kRouteComputationCost * (is_damped_ ? 2 : 1));
   }
-  for (const NodeConfig* gateway : gateways_) {
-    LinkSender* link = gateway->region != self_->region ? find_downstream_(gateway->name) : nullptr;
-    if (link != nullptr && config_->path_rates.empty()) {
-      link->set_shared_rates({}, {});
-      continue;
-    }
-    // During an outage the last shares stay, or every link would resume at the paths' whole rate.
-    if (link != nullptr &&
-        (!link->has_shared_rates() || link_states_->has_link(make_node_key(self_->name), make_node_key(gateway->name))))
-      link->set_shared_rates(config_->path_rates, link_states_->get_other_demand(*gateway));
-  }
+  share_path_rates(now);
   const Duration interval = get_failure_timeout(config_->delay) / 4;
   return align_deadline(now + interval, interval);
+}
+
+// RelayWorker does the same for the links to the peers' other shards.
+void UpstreamRouter::share_path_rates(Instant now) {
+  if (!link_states_) return;
+  for (const NodeConfig* gateway : gateways_) {
+    if (gateway->region == self_->region) continue;
+    if (context_.shard_index > 0) {
+      if (config_->path_rates.empty()) return;
+      LinkReceiver& inbound = find_upstream(gateway->name)->get_link();
+      context_.board.set_inbound_demand(gateway->name, context_.shard_index,
+                                        inbound.is_healthy(now) ? inbound.measure_load(now) : DataRate{});
+      continue;
+    }
+    LinkSender* link = find_downstream_(gateway->name);
+    if (link == nullptr) continue;
+    if (config_->path_rates.empty()) {
+      link->set_shared_rates({}, {});
+    } else if (!link->has_shared_rates() ||
+               link_states_->has_link(make_node_key(self_->name), make_node_key(gateway->name))) {
+      // During an outage the last shares stay, or every link would resume at the paths' whole rate.
+      context_.board.set_other_demand(gateway->name, link_states_->get_other_demand(*gateway));
+      link->set_shared_rates(config_->path_rates,
+                             context_.board.exchange_outbound_demand(gateway->name, 0, link->get_demand()));
+    }
+  }
 }
 
 std::vector<RangeScheduler::Candidate> UpstreamRouter::rank_upstreams(const FeedConfig& feed) const {

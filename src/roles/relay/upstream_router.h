@@ -5,26 +5,43 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "control/routing/churn_limiter.h"
 #include "control/routing/link_state.h"
 #include "control/routing/range_scheduler.h"
+#include "roles/relay/relay.h"
+#include "roles/relay/shard_board.h"
+#include "roles/relay/shard_map.h"
 #include "roles/relay/upstream.h"
 #include "transport/connection/retry_budget.h"
 #include "transport/link/link_sender.h"
 
 namespace feedrelay {
 
+// What an input shard has from its relay.
+struct ShardContext {
+  size_t shard_index = 0;
+  const ShardMap& shard_map;
+  ShardBoard& board;
+  // Replaces each listen address as the source of the shard's datagrams. Empty for shard 0.
+  DialAddresses dial_addresses;
+  // Shard 0 calls it with each LinkState that is news, its own too.
+  std::function<void(const LinkState& state)> on_link_state;
+};
+
 // A gateway dials its region's ingests and all other gateways, and routes by link state. An edge or an archive dials
-// its region's gateways, and prefers them in the order of NodeRanking.
+// its region's gateways, and prefers them in the order of NodeRanking. Each input shard has a router. Only that of
+// shard 0 exchanges link state, and the others dial only the ingests of their own feeds.
 class UpstreamRouter {
  public:
   // Finds this node's link to a downstream node, or null.
   using LinkFinder = std::function<LinkSender*(const std::string& name)>;
 
-  UpstreamRouter(const Environment& environment, Endpoint& endpoint, UpstreamListener& listener,
+  UpstreamRouter(const Environment& environment, ShardContext context, Endpoint& endpoint, UpstreamListener& listener,
                  LinkFinder find_downstream)
       : environment_(environment),
+        context_(std::move(context)),
         endpoint_(endpoint),
         listener_(listener),
         find_downstream_(std::move(find_downstream)) {}
@@ -35,6 +52,8 @@ class UpstreamRouter {
   Upstream* find_upstream(PeerId peer) const;
   // Returns false if `message` is no valid LinkState. Sets `has_changed` if routes may have changed.
   bool receive_link_state(Instant now, const Upstream& sender, Bytes message, bool& has_changed);
+  // For the shards after the first. Returns true if routes may have changed.
+  bool apply_link_state(Instant now, const LinkState& state);
 
   // While this is set, link state is sent and routes are computed at a limited rate.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
@@ -69,14 +88,18 @@ class UpstreamRouter {
   };
 
   bool is_upstream(const NodeConfig& node) const;
+  std::set<std::string> list_own_venues() const;
+  DialOptions make_dial_options(const NodeConfig& node) const;
   // True if `predicate` holds for most of the links that are up.
   bool has_majority(Instant now, bool (*predicate)(const LinkReceiver&)) const;
+  void share_path_rates(Instant now);
   void publish_link_state(Instant now);
   void publish_part(Instant now, OwnPart& part, LinkState state);
   void send_link_state(const LinkState& state, Bytes message);
   std::vector<RangeScheduler::Candidate> rank_upstreams(const FeedConfig& feed) const;
 
   Environment environment_;
+  ShardContext context_;
   Endpoint& endpoint_;
   UpstreamListener& listener_;
   LinkFinder find_downstream_;

@@ -65,7 +65,36 @@ TEST_F(NodeMonitorTest, AddsUpWorkersAndKeepsLabelsUnique) {
   StatusReport report;
   monitor_.write_status(report);
   EXPECT_THAT(report.format_metrics(), HasSubstr("\nfeedrelay_sent_repair_packets_total 7\n"));
+  EXPECT_THAT(report.format_metrics(), HasSubstr("gauge\nfeedrelay_downstream_healthy{downstream=\"edge\"} 0\n# HELP"));
+}
+
+TEST_F(NodeMonitorTest, KeepsTheLabelsOfASubscribersLinksUnique) {
+  NodeMonitor monitor(true);
+  for (int count = 0; count < 2; ++count)
+    monitor.add_worker(loop_, *network_, [](Instant) { return NodeStatus{.links = {{.peer = "edge"}}}; });
+  StatusReport report;
+  monitor.write_status(report);
   EXPECT_THAT(report.format_metrics(), HasSubstr("feedrelay_downstream_healthy{downstream=\"edge#2\"} 0\n"));
+}
+
+TEST_F(NodeMonitorTest, ShowsTheFeedsOfAllShardsAndTheWorstStateOfTheirLinks) {
+  status_.links[0].feed_count = 1;
+  status_.links[0].paths = {{.state = PathState::kHealthy}, {.state = PathState::kHealthy}};
+  take_samples(1);
+  monitor_.add_worker(loop_, *network_, [](Instant) {
+    return NodeStatus{.feeds = {{.name = "final"}},
+                      .links = {{.peer = "gateway",
+                                 .is_upstream = true,
+                                 .feed_count = 2,
+                                 .paths = {{.state = PathState::kHealthy}, {.state = PathState::kLossy}}}}};
+  });
+  const NodeSample sample = monitor_.get_sample();
+  ASSERT_EQ(sample.status.links.size(), 1);
+  EXPECT_EQ(sample.status.links[0].feed_count, 3);
+  EXPECT_EQ(sample.status.links[0].paths.at(0).state, PathState::kHealthy);
+  EXPECT_EQ(sample.status.links[0].paths.at(1).state, PathState::kLossy);
+  EXPECT_THAT(find_problems(sample.time, sample),
+              ElementsAre("no upstream link is healthy", "feed final has no signal"));
 }
 
 }  // namespace

@@ -2,34 +2,30 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
-
 namespace feedrelay {
 namespace {
 
 class FeedShedderTest : public testing::Test {
  protected:
   void add_feed(const std::string& name, int64_t priority, Duration admission_time, uint32_t subscription_count) {
-    Feed& feed = feeds_.emplace_back(name, FeedParameters{2500ms, DataRate::from_mbps(10)});
+    FeedLoad& feed = feeds_.emplace_back(FeedLoad{name, DataRate::from_mbps(10), {}});
     feed.demand = {.audience = {{-priority, WallTime{admission_time}}, subscription_count}, .stream_count = 1};
-    pointers_.push_back(&feed);
   }
   void run_for(Duration duration, const WorkerLoad& load) {
     for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
-      if (shedder_.needs_update(load)) shedder_.update(now_, load, pointers_);
+      if (shedder_.needs_update(load)) shedder_.update(now_, load, feeds_);
     }
   }
   std::string list_shed_feeds() const {
     std::string names;
-    for (const Feed& feed : feeds_) {
-      if (shedder_.get_state(feed.get_name()).shortage != Shortage::kNone) names += feed.get_name();
+    for (const FeedLoad& feed : feeds_) {
+      if (shedder_.get_states().contains(feed.name)) names += feed.name;
     }
     return names;
   }
 
   FeedShedder shedder_;
-  std::deque<Feed> feeds_;
-  std::vector<const Feed*> pointers_;
+  std::vector<FeedLoad> feeds_;
   Instant now_{1h};
 };
 
@@ -51,14 +47,14 @@ TEST_F(FeedShedderTest, SuspendsOnlyAtTheFloorAndResumesWithTheCapacity) {
   add_feed("b", 0, 2s, 1);
   run_for(100ms, {.cpu_utilization = 1, .served_fraction = 0.8});
   run_for(2s, {.cpu_utilization = 1});
-  EXPECT_EQ(shedder_.get_state("b").shortage, Shortage::kCpu);
-  EXPECT_FALSE(shedder_.get_state("b").is_suspended);
+  EXPECT_EQ(shedder_.get_states()["b"].shortage, Shortage::kCpu);
+  EXPECT_FALSE(shedder_.get_states()["b"].is_suspended);
   run_for(100ms, {.cpu_utilization = 1, .is_at_floor = true});
   run_for(2s, {.cpu_utilization = 0.65});
-  EXPECT_TRUE(shedder_.get_state("b").is_suspended);
+  EXPECT_TRUE(shedder_.get_states()["b"].is_suspended);
   EXPECT_EQ(list_shed_feeds(), "b");
   run_for(1s, {.cpu_utilization = 0.2});
-  EXPECT_FALSE(shedder_.get_state("b").is_suspended);
+  EXPECT_FALSE(shedder_.get_states()["b"].is_suspended);
   EXPECT_EQ(list_shed_feeds(), "");
 }
 
