@@ -1,0 +1,311 @@
+// Finds how many feeds one gateway or edge can receive with a given number of workers, over loopback and with the whole
+// protocol. Its upstream makes the packets itself, on threads of its own. Every packet is decrypted and checked.
+// docs/performance.md has results.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "core/security/authority.h"
+#include "core/wire/media_key.h"
+#include "core/wire/packet_memory.h"
+#include "platform/host_environment.h"
+#include "platform/packet_splicer.h"
+#include "platform/worker_pool.h"
+#include "roles/relay/relay.h"
+#include "roles/relay/relay_worker.h"
+#include "transport/link/timing.h"
+
+namespace feedrelay {
+namespace {
+
+constexpr size_t kPayloadBytes = 1316;
+constexpr size_t kPacketsPerFrame = 52;
+constexpr Duration kFrameInterval = 20ms;
+constexpr DataRate kFeedRate{kPayloadBytes * kPacketsPerFrame * (1s / kFrameInterval)};
+constexpr Duration kDelay = 2500ms;
+// Longer than the delay, so that packets expire during the measurement.
+constexpr Duration kWarmUp = 3s;
+// A relay that falls behind exceeds it, long before it misses a slot.
+constexpr Duration kMaxLateness = 250ms;
+// Making and sending a packet costs more than receiving it, so each worker of the relay has this many upstream threads.
+constexpr size_t kSourcesPerWorker = 4;
+// The workers of an edge's gateway. No two shards of the edge dial the same one.
+constexpr size_t kGatewayWorkerCount = 32;
+constexpr size_t kMaxWorkerCount = 16;
+
+struct Options {
+  Role role = Role::kGateway;
+  std::vector<size_t> worker_counts{1, 2, 4, 8};
+  size_t min_feeds_per_worker = 40;
+  size_t max_feeds_per_worker = 552;
+  size_t step_count = 5;
+  double duration_s = 3;
+};
+
+std::array<uint8_t, kPayloadBytes> create_payload(Sequence sequence) {
+  std::array<uint8_t, kPayloadBytes> payload;
+  payload.fill(static_cast<uint8_t>(sequence));
+  store_integer(payload.data(), sequence);
+  return payload;
+}
+
+// One worker of the upstream. Frame i of a feed has the timestamp `start_time` + i * kFrameInterval + its phase.
+class SourceWorker final : public Node, private FeedProvider, private WorkerOwner {
+ public:
+  SourceWorker(size_t index, const Environment& environment, const std::shared_ptr<const NetworkConfig>& config,
+               Instant start_time, LoadBoard& loads, ShardBoard& board)
+      : environment_(environment), start_time_(start_time), worker_(index, environment, *this, *this, loads, board) {
+    worker_.set_config(environment.start_time, config);
+  }
+
+  void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override {
+    worker_.receive(now, route, datagrams);
+  }
+
+  Instant poll(Instant now) override {
+    Instant deadline = kNever;
+    for (Source& source : sources_) {
+      while (source.frame_time <= now) add_frame(now, source);
+      deadline = std::min(deadline, source.frame_time);
+    }
+    worker_.measure_input_wait(now);
+    return std::min(deadline, worker_.poll(now));
+  }
+
+ private:
+  struct Source {
+    Feed feed;
+    Instant frame_time;
+    Sequence published_end = 0;
+  };
+
+  void add_frame(Instant now, Source& source) {
+    const WallTime timestamp{source.frame_time.time_since_epoch() + environment_.get_start_offset()};
+    const EpochId epoch = make_epoch_id(source.feed.get_name(), hash_text(source.feed.get_name()));
+    for (size_t index = 0; index < kPacketsPerFrame; ++index, ++source.published_end)
+      builder_.add_sealed({epoch, source.published_end, timestamp, true}, create_payload(source.published_end), key_);
+    const uint64_t generation = get_key_generation(timestamp);
+    source.feed.merge_epoch(now,
+                            {.id = epoch,
+                             .published_end = source.published_end,
+                             .heartbeat = timestamp,
+                             .clock_offset = environment_.get_start_offset(),
+                             .keys = {{generation, key_}, {generation + 1, key_}}},
+                            true);
+    std::array<const Packet*, kPacketsPerFrame> packets;
+    std::ranges::transform(builder_.finish_packets(), packets.begin(), &PacketRef::get);
+    source.feed.insert(now, packets);
+    builder_.clear();
+    // Later repairs would exceed kMaxLateness anyway.
+    source.feed.find_epoch(epoch)->discard_before(timestamp - 2 * kMaxLateness);
+    source.frame_time += kFrameInterval;
+  }
+
+  Feed* open_feed(Instant /*now*/, const std::string& name) override {
+    const auto found = std::ranges::find(sources_, name, [](const Source& source) { return source.feed.get_name(); });
+    if (found != sources_.end()) return &found->feed;
+    const Duration phase{static_cast<int64_t>(hash_text(name) % static_cast<uint64_t>(kFrameInterval.count()))};
+    return &sources_.emplace_back(Source{Feed(name, {kDelay, kFeedRate}), start_time_ + phase}).feed;
+  }
+  void set_demand(Instant /*now*/, Feed& feed, const Demand& demand) override { feed.demand = demand; }
+  void close_feed(Instant /*now*/, Feed& /*feed*/) override {}
+  void on_peer_added(Instant /*now*/, PeerId /*peer*/, const Identity& /*identity*/) override {}
+  void on_peer_removed(Instant /*now*/, PeerId /*peer*/, CloseReason /*reason*/) override {}
+  void on_peer_message(Instant /*now*/, PeerId /*peer*/, Bytes /*message*/) override {}
+  ConnectionHandler* accept_publisher(Connection& /*connection*/) override { return nullptr; }
+
+  Environment environment_;
+  Instant start_time_;
+  MediaKey key_ = MediaKey::generate();
+  PacketBuilder builder_;
+  std::deque<Source> sources_;
+  RelayWorker worker_;
+};
+
+// Counts the packets of `range` that arrive intact within kMaxLateness. A feed passes each packet to its tap once.
+class CheckingTap final : public FeedTap {
+ public:
+  CheckingTap(SequenceRange range, Duration wall_offset) : range_(range), wall_offset_(wall_offset) {}
+
+  void on_packet(Instant now, const std::string& /*feed*/, const PacketHeader& header, Bytes payload) override {
+    thread_local const size_t index = thread_count_++;
+    const Duration lateness = now.time_since_epoch() + wall_offset_ - header.timestamp.time_since_epoch();
+    if (range_.contains(header.sequence) && lateness <= kMaxLateness &&
+        std::ranges::equal(payload, create_payload(header.sequence)))
+      ++counters_.at(index).value;
+  }
+  void on_epoch_start(const std::string& /*feed*/, EpochId /*epoch*/, Sequence /*first_sequence*/) override {}
+  void on_cut(const std::string& /*feed*/, EpochId /*epoch*/, const EpochCut& /*cut*/) override {}
+
+  // After the workers have stopped.
+  uint64_t count_packets() const {
+    uint64_t count = 0;
+    for (const Counter& counter : counters_) count += counter.value;
+    return count;
+  }
+
+ private:
+  struct alignas(64) Counter {
+    uint64_t value = 0;
+  };
+
+  SequenceRange range_;
+  Duration wall_offset_;
+  std::atomic<size_t> thread_count_ = 0;
+  std::array<Counter, kMaxWorkerCount> counters_;
+};
+
+struct Measurement {
+  size_t feed_count = 0;
+  uint64_t expected_packets = 0;
+  uint64_t timely_packets = 0;
+  Duration cpu_time{};
+};
+
+Duration sum_cpu_times(WorkerPool& pool) {
+  Duration total{};
+  for (size_t index = 0; index < pool.get_size(); ++index) {
+    std::promise<Duration> time;
+    pool.post(index, [&](Instant) { time.set_value(read_thread_cpu_time()); });
+    total += time.get_future().get();
+  }
+  return total;
+}
+
+std::vector<Environment> create_environments(WorkerPool& pool, const Authority& authority, const std::string& name) {
+  const Identity identity{.name = name, .is_node = true, .expiry = read_wall_clock() + 24h};
+  const Credentials credentials = Credentials::load(authority.issue(identity).value()).value();
+  std::vector<Environment> environments;
+  for (size_t index = 0; index < pool.get_size(); ++index) {
+    environments.push_back(create_host_environment(pool.get_network(index), credentials));
+    pool.get_loop(index).set_batching_interval(kLongDelayBatchingInterval);
+  }
+  return environments;
+}
+
+SocketAddress get_loopback_address() { return SocketAddress::parse("127.0.0.1:0").value(); }
+
+SocketAddress get_address(WorkerPool& pool) { return pool.get_network(0).get_sockets()[0].get_address(); }
+
+// An ingest or a gateway without an input.
+struct SourceNode {
+  explicit SourceNode(size_t worker_count)
+      : pool(WorkerPool::open({get_loopback_address()}, worker_count).value()),
+        loads(worker_count),
+        board(worker_count) {}
+
+  void start(const std::vector<Environment>& environments, const std::shared_ptr<const NetworkConfig>& config,
+             Instant start_time) {
+    std::vector<Node*> nodes;
+    nodes.reserve(environments.size());
+    for (const Environment& environment : environments)
+      nodes.push_back(&workers.emplace_back(workers.size(), environment, config, start_time, loads, board));
+    pool->start(nodes);
+  }
+
+  std::unique_ptr<WorkerPool> pool;
+  LoadBoard loads;
+  ShardBoard board;
+  std::deque<SourceWorker> workers;
+};
+
+Measurement measure_input(const Options& options, size_t worker_count, size_t feed_count) {
+  const bool is_gateway = options.role == Role::kGateway;
+  const std::unique_ptr<WorkerPool> pool = WorkerPool::open({get_loopback_address()}, worker_count).value();
+  const auto config = std::make_shared<NetworkConfig>(NetworkConfig{.delay = kDelay});
+  std::deque<SourceNode> sources;
+  while (sources.size() < kSourcesPerWorker * (is_gateway ? worker_count : 1)) {
+    const std::string name = fmt::format("source-{}", sources.size());
+    const SourceNode& source = sources.emplace_back(is_gateway ? 1 : kGatewayWorkerCount);
+    config->nodes.push_back(
+        {name, is_gateway ? Role::kIngest : Role::kGateway, "region", name, {get_address(*source.pool)}});
+  }
+  config->nodes.push_back({"relay", options.role, "region", "", {get_address(*pool)}, {get_loopback_address()}});
+  std::vector<std::string> names;
+  for (size_t index = 0; index < feed_count; ++index) {
+    names.push_back(fmt::format("feed-{}", index));
+    config->feeds.push_back({names.back(), config->nodes[index % sources.size()].venue, kFeedRate});
+  }
+
+  const Authority authority = Authority::generate();
+  const Instant start_time = read_monotonic_clock() + 1s;
+  for (size_t index = 0; index < sources.size(); ++index)
+    sources[index].start(create_environments(*sources[index].pool, authority, config->nodes[index].name), config,
+                         start_time);
+
+  const std::vector<Environment> environments = create_environments(*pool, authority, "relay");
+  const Duration duration = from_seconds(options.duration_s);
+  const auto count_packets = [](Duration time) {
+    return static_cast<uint64_t>(time / kFrameInterval) * kPacketsPerFrame;
+  };
+  CheckingTap tap({count_packets(kWarmUp), count_packets(kWarmUp + duration)}, environments[0].get_start_offset());
+  Relay relay(environments, config, pool.get(), pool->get_dial_addresses());
+  std::vector<Node*> nodes;
+  nodes.reserve(worker_count);
+  for (size_t index = 0; index < worker_count; ++index) nodes.push_back(&relay.get_worker(index));
+  pool->post(0, [&](Instant now) { relay.set_tap(now, names, &tap); });
+  pool->start(nodes);
+
+  std::this_thread::sleep_for(start_time + kWarmUp - read_monotonic_clock());
+  const Duration start_cpu_time = sum_cpu_times(*pool);
+  std::this_thread::sleep_for(duration);
+  const Duration cpu_time = sum_cpu_times(*pool) - start_cpu_time;
+  std::this_thread::sleep_for(kMaxLateness + kFrameInterval);
+  pool->stop();
+  for (const SourceNode& source : sources) source.pool->stop();
+  return {feed_count, count_packets(duration) * feed_count, tap.count_packets(), cpu_time};
+}
+
+// Bisects the range of feed counts. The result has no feeds if every step has failed.
+Measurement find_capacity(const Options& options, size_t worker_count) {
+  size_t low = options.min_feeds_per_worker * worker_count;
+  size_t high = options.max_feeds_per_worker * worker_count;
+  Measurement best;
+  for (size_t step = 0; step < options.step_count; ++step) {
+    const Measurement result = measure_input(options, worker_count, (low + high) / 2);
+    const bool has_passed = result.timely_packets == result.expected_packets;
+    fmt::print(stderr, "workers={} feeds={} timely={} expected={} cpu_seconds={:.2f}\n", worker_count,
+               result.feed_count, result.timely_packets, result.expected_packets, to_seconds(result.cpu_time));
+    (has_passed ? low : high) = result.feed_count;
+    if (has_passed) best = result;
+  }
+  return best;
+}
+
+void run_benchmark(const Options& options) {
+  if (options.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
+  const size_t max_feed_count = std::ranges::max(options.worker_counts) * options.max_feeds_per_worker;
+  reserve_packet_memory(kFeedRate * static_cast<double>(max_feed_count), kDelay);
+  for (const size_t worker_count : options.worker_counts) {
+    const Measurement best = find_capacity(options, worker_count);
+    fmt::print("role={} workers={} feeds={} gbit_per_s={:.1f} packets_checked={} ns_per_packet={:.0f}\n",
+               get_role_name(options.role), worker_count, best.feed_count,
+               kFeedRate.to_mbps() * static_cast<double>(best.feed_count) / 1000, best.timely_packets,
+               to_seconds(best.cpu_time) * 1e9 / static_cast<double>(std::max<uint64_t>(best.timely_packets, 1)));
+  }
+}
+
+}  // namespace
+}  // namespace feedrelay
+
+int main(int argument_count, char** arguments) {
+  using feedrelay::Role;
+  feedrelay::Options options;
+  CLI::App program("Finds how many feeds of 27.4 Mbit/s a relay can receive with each worker count.");
+  program.add_flag_callback(
+      "--edge", [&] { options.role = Role::kEdge; }, "Measure an edge, and not a gateway");
+  program.add_option("--workers", options.worker_counts, "Worker counts")
+      ->check(CLI::Range(size_t{1}, feedrelay::kMaxWorkerCount));
+  program.add_option("--min", options.min_feeds_per_worker, "Lower end of the search, in feeds per worker");
+  program.add_option("--max", options.max_feeds_per_worker, "Upper end of the search, in feeds per worker");
+  program.add_option("--steps", options.step_count, "Bisection steps")->capture_default_str();
+  program.add_option("--seconds", options.duration_s, "Measured time of each step")->capture_default_str();
+  CLI11_PARSE(program, argument_count, arguments);
+  spdlog::set_level(spdlog::level::err);
+  feedrelay::run_benchmark(options);
+}
