@@ -143,15 +143,20 @@ class Run:
             venue_links={"loss_percent": 0},
             subscribers={"rights_holders": 1, "subscriptions": 1},
         )
+        self.start_lab(scenario)
+
+    def start_lab(self, scenario: Record, *options: object) -> Process:
+        """Returns at the scenario's time zero."""
         lab = self.start_process(
-            "feedrelay-lab", "run", self.write_scenario(scenario), "--work-dir", self.directory / "lab"
+            "feedrelay-lab", "run", self.write_scenario(scenario), "--work-dir", self.directory / "lab", *options
         )
         while not (self.directory / "lab/nodes.json").exists():
             assert lab.poll() is None, "feedrelay-lab has failed"
             time.sleep(0.1)
+        return lab
 
-    def start_client(self, command: str, url: object, *options: object, stdin: Any = None) -> Process:
-        profile, url_option = ("venue-0", "--input") if command == "publish" else ("region-0", "--output")
+    def start_client(self, command: str, url: object, *options: object, stdin: Any = None, region: int = 0) -> Process:
+        profile, url_option = ("venue-0", "--input") if command == "publish" else (f"region-{region}", "--output")
         arguments = ["--profile", self.directory / f"lab/profiles/{profile}.toml", "--feed", "probe", url_option, url]
         return self.start_process("feedrelay", command, *arguments, "--log-level", "warning", *options, stdin=stdin)
 

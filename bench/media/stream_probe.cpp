@@ -12,11 +12,9 @@
 namespace feedrelay::bench {
 namespace {
 
-constexpr Duration kBatchInterval = 250us;
-
-Result<> send_stream(const StreamSchedule& schedule, const std::string& url) {
+Result<> send_stream(const StreamSchedule& schedule, Duration batch_interval, const std::string& url) {
   return Url::parse(url).and_then(open_output).and_then([&](const std::unique_ptr<Output>& output) {
-    generate_stream(schedule, kBatchInterval, [&](std::span<const Bytes> payloads) {
+    generate_stream(schedule, batch_interval, [&](std::span<const Bytes> payloads) {
       const Instant now = read_monotonic_clock();
       if (output->is_connected(now)) output->write(now, kNever, payloads).value();
     });
@@ -59,10 +57,13 @@ int main(int argument_count, char** arguments) {
   std::string url;
   program.add_option("ACTION", action)->check(CLI::IsMember({"send", "check"}))->required();
   program.add_option("URL", url)->required();
+  int64_t burst_us = 250;
+  program.add_option("--burst-us", burst_us, "Pause between two bursts of the sender")->capture_default_str();
   schedule.add_options(program);
   CLI11_PARSE(program, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("probe"));
-  const feedrelay::Result<> result = action == "send" ? send_stream(schedule, url) : check_stream(schedule, url);
+  const feedrelay::Result<> result =
+      action == "send" ? send_stream(schedule, std::chrono::microseconds(burst_us), url) : check_stream(schedule, url);
   if (!result) spdlog::error("{}", result.error().message);
   return result ? 0 : 1;
 }
