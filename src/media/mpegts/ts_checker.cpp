@@ -74,8 +74,9 @@ void TsChecker::add_datagram(Instant arrival_time, Bytes datagram) {
 size_t TsChecker::acquire_sync(size_t offset) {
   const Buffer& bytes = stream_.bytes;
   const size_t count = stream_.was_synchronized ? kSyncByteCount : kFirstSyncByteCount;
-  for (; offset + (count - 1) * kTsPacketSizes.back() < bytes.size(); ++offset) {
-    if (bytes[offset] != kTsSyncByte) continue;
+  const Bytes head = Bytes(bytes).first(bytes.size() - std::min(bytes.size(), (count - 1) * kTsPacketSizes.back()));
+  if (offset >= head.size()) return offset;
+  for (offset = find_sync_byte(head, offset); offset < head.size(); offset = find_sync_byte(head, offset + 1)) {
     for (const size_t size : kTsPacketSizes) {
       size_t index = 1;
       while (index < count && bytes[offset + index * size] == kTsSyncByte) ++index;

@@ -3,6 +3,7 @@
 #include <bitstream/mpeg/ts.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace feedrelay {
 namespace {
@@ -21,7 +22,23 @@ bool has_sync_bytes(Bytes bytes, const TsLayout& layout) {
   return true;
 }
 
+// With a sync offset from `begin` to before `end`.
+std::optional<TsLayout> find_layout(Bytes bytes, size_t packet_size, size_t begin, size_t end) {
+  const Bytes head =
+      bytes.first(std::min(end, bytes.size() - std::min(bytes.size(), (kMinSyncByteCount - 1) * packet_size)));
+  for (size_t offset = find_sync_byte(head, begin); offset < head.size(); offset = find_sync_byte(head, offset + 1)) {
+    if (has_sync_bytes(bytes, {packet_size, offset})) return TsLayout{packet_size, offset};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+// Every byte of a feed that is not MPEG-TS is searched, so a loop over the bytes would be half of a publisher's work.
+size_t find_sync_byte(Bytes bytes, size_t offset) {
+  const void* found = offset < bytes.size() ? std::memchr(&bytes[offset], kTsSyncByte, bytes.size() - offset) : nullptr;
+  return found != nullptr ? static_cast<size_t>(static_cast<const uint8_t*>(found) - bytes.data()) : bytes.size();
+}
 
 // Random bytes must rarely pass: `bytes` has either whole packets only, or kMinSyncByteCount sync bytes.
 std::optional<TsLayout> TsLayout::find(Bytes bytes) {
@@ -30,12 +47,10 @@ std::optional<TsLayout> TsLayout::find(Bytes bytes) {
     if (bytes.size() % size == 0 && has_sync_bytes(bytes, layout)) return layout;
   }
   for (const size_t size : kTsPacketSizes) {
-    for (size_t index = 0; index < size; ++index) {
-      // The search begins behind the prefix, whose upper bytes may equal the sync byte in many successive packets.
-      const TsLayout layout{size, (get_prefix_size(size) + index) % size};
-      if (layout.sync_offset + (kMinSyncByteCount - 1) * size < bytes.size() && has_sync_bytes(bytes, layout))
-        return layout;
-    }
+    // The search begins behind the prefix, whose upper bytes may equal the sync byte in many successive packets.
+    const size_t prefix_size = get_prefix_size(size);
+    if (const std::optional<TsLayout> layout = find_layout(bytes, size, prefix_size, size)) return layout;
+    if (const std::optional<TsLayout> layout = find_layout(bytes, size, 0, prefix_size)) return layout;
   }
   return std::nullopt;
 }

@@ -15,6 +15,9 @@ struct FramedPacket {
   size_t end_offset = 0;        // In the last datagram. Includes its parity bytes, which may exceed the datagram.
 };
 
+// The offset of the first sync byte from `offset` on, or the size of `bytes` if there is none.
+size_t find_sync_byte(Bytes bytes, size_t offset);
+
 struct TsLayout {
   size_t packet_size = kTsPacketBytes;  // From one sync byte to the next: 188, 192, 204 or 208.
   size_t sync_offset = 0;               // Of the first sync byte.
