@@ -37,9 +37,32 @@ the last subscriptions get nothing while the experiment lasts. The shorter steps
 - A floor of a quarter of the delay: probing loses up to 20% of the packets, and three repair rounds are then too few.
 - Letting paced links overdraw the uplink during an experiment: 9 policed failures, but up to 44,845 misses in `policed-sites-during-shortage`.
 
+## Reference sites and the relapse test
+
+The rule above still took the end of the loss as proof. Traces showed four other ways in which loss ends: the served links do not
+reach their rate, a site with several feeds gets only some of them, the fault ends, and the media ends. The experiment is now
+controlled. *Reference sites*, a quarter by hash and the same on all edges, are sent their whole rate throughout, and only the traffic of
+the others changes. A reference site must first receive its declared rate, and then lose packets again without the limit.
+
+560 other generated scenarios have 1, 2 or 4 workers, up to four feeds per site, policers at 0.3 to 1.2 times the demand, and faults of
+0.4 to 12 s. They also guided the choice. Cells give the failed scenarios and the missed packets, of 48.5 and 46.9 million.
+
+| | 280 policed | Of those, failed on a false `uplink_saturated` | 280 short uplinks |
+|---|---|---|---|
+| Before | 29; 30,062 | 12 | 44; 41,270 |
+| Reference sites without the relapse test | 25; 31,228 | 15 | 51; 64,409 |
+| With it, once the common loss has ended | 9; 988 | 0 | 68; 60,585 |
+| With it, once one site of an eighth has recovered | 14; 3,278 | 3 | 52; 37,465 |
+| The same with most of those sites | 9; 642 | 0 | 63; 92,198 |
+| One site of a quarter, against its declared rate (chosen) | 19; 1,116 | 0 | 57; 49,138 |
+
+The price is 0.3 s more until a true shortage is confirmed. Subscriptions that would have been suspended by then report a gap first.
+`most-sites-policed` passes 72 of 72 runs with six different hashes.
+
+- Forgetting the paths' congestion at each cut: 48 of 160 short uplinks failed, not 26. Unpaced links overflow the queue, and their loss is not sampled.
+- Comparing with the feed's measured rate: false confirmations in a fifth of the runs of `most-sites-policed`, all after the feed's end.
+- Hashing the certificate's serial: simulations were no longer deterministic, because serials are random.
+
 ## Not solved
 
-- With four workers, `most-sites-policed` still fails on every seed. Each worker's share of the limit is sent in bursts about 10 ms apart, and a paced
-  link seems not to reach its full rate between them.
-- A fault that ends during an experiment confirms it.
 - With a delay of 1.5 s, the experiment can outlast the slack.

@@ -33,5 +33,4 @@ served sites (`LossAtLessThanHalfOfTheServedSitesKeeps…`). In 32 seeds of that
 `uplink-shortage` with seed 1000000 showed a second false verdict: the uneven loss after a later cut lifted a limit that had stood for 6 s. Policers show at the first shedding, so the 2 s now count from a limit's
 first cut (`UnevenLossLiftsNoLimit…`). That scenario fails 2 of 100 seeds and no longer 4, and the first column 3 of 64 and no longer 5.
 
-**Still open.** Those misses (`expected_failures/some_seeds/policed-sites-during-shortage.toml`). The edge must shed before it can tell. Policed subscriptions, which miss packets anyway, then report `uplink_saturated`
-(`expected_failures/most-sites-policed.toml`, every seed). Loss that begins at all sites and ends by itself just after a cut still confirms it.
+**Still open.** Those misses (`expected_failures/some_seeds/policed-sites-during-shortage.toml`). The false `uplink_saturated` is fixed by [reference sites](../uplink-experiment.md).

@@ -7,9 +7,6 @@
 namespace feedrelay {
 namespace {
 
-// The rate, as a multiple of the demand, that a link may use whenever it has credit: enough for the repairs of a
-// healthy path and for slow catch-up. Below it, even damaged paths take load.
-constexpr double kMinimumRateFactor = 1.15;
 // Healthy paths take load until together they offer this multiple.
 constexpr double kComfortableRateFactor = 2.2;
 // A path that has not carried the demand yet gets this multiple of it, less what the slower paths are known to carry,

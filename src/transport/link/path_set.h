@@ -15,6 +15,10 @@
 
 namespace feedrelay {
 
+// The rate, as a multiple of the demand, that a link may use whenever it has credit: enough for the repairs of a
+// healthy path and for slow catch-up. Below it, even damaged paths take load.
+inline constexpr double kMinimumRateFactor = 1.15;
+
 using PathList = absl::InlinedVector<uint8_t, kMaxPaths>;
 
 struct LinkPolicy {

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "transport/link/scheduler.h"
 
@@ -17,7 +18,7 @@ constexpr Duration kOutputLinger = 200ms;
 uint64_t hash_site(const Connection& connection) {
   const Route* route = connection.find_route(0);
   const SocketAddress address = route != nullptr ? route->remote : SocketAddress{};
-  return hash_text(connection.get_peer().serial,
+  return hash_text(connection.get_peer().name,
                    mix_bits(load_integer<uint64_t>(address.ip.data())) + load_integer<uint64_t>(&address.ip[8]));
 }
 
@@ -120,15 +121,44 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   for (LinkSender* link : links) requeue_link(now, *link);
 }
 
+void Scheduler::set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time, uint64_t last_reference_site) {
+  uplink_cut_time_ = cut_time;
+  const bool was_experiment = std::exchange(is_uplink_experiment_, is_experiment);
+  if (!policy_.is_last_hop || !(is_experiment || was_experiment)) return;
+  std::vector<std::tuple<bool, ServiceRank, uint64_t>> order;
+  for (const auto& [id, link] : links_)
+    order.emplace_back(hash_site(link->connection_) > last_reference_site, link->rank_, id);
+  std::ranges::sort(order);
+  DataRate rate;
+  for (const auto& [may_pause, rank, id] : order) {
+    LinkSender& link = *find_link(id);
+    link.is_paused_ = is_experiment && may_pause && rate >= uplink_rate_;
+    rate += link.load_.demand * kMinimumRateFactor;
+    if (const bool is_reference = is_experiment && !may_pause; is_reference != link.is_reference_) {
+      const bool was_queued = link.is_queued_;
+      dequeue_link(link);
+      link.is_reference_ = is_reference;
+      if (was_queued) enqueue_link(now, link);
+    }
+    // The reference sites may not be spread evenly over the workers.
+    if (link.is_reference_) uplink_rate_ = std::max(uplink_rate_, rate);
+  }
+}
+
 void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
   double lost_count = 0;
   for (LinkSender* link : links) {
     // A full uplink affects the best path too, and the loss of a worse one is that path's own.
     Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
     auto [reported_packets, lost_packets] = path.take_loss_sample();
-    if (std::exchange(link->loss_sample_time_, path.get_confirmed_time()) < uplink_cut_time_) {
+    const Instant start_time = std::exchange(link->loss_sample_time_, path.get_confirmed_time());
+    const uint64_t start_bytes = std::exchange(link->loss_sample_bytes_, path.get_received_bytes());
+    if (start_time < uplink_cut_time_) {
       reported_packets = lost_packets = 0;
       link->loss_ = {};
+    } else if (is_uplink_experiment_ && policy_.is_last_hop && link->has_backlog_) {
+      link->loss_.delivered_bytes += static_cast<double>(link->loss_sample_bytes_) - static_cast<double>(start_bytes);
+      link->loss_.required_bytes += link->load_.demand.get_bytes(link->loss_sample_time_ - start_time);
     }
     uplink_sample_.reported_packets += reported_packets;
     link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;

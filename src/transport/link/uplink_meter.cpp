@@ -21,6 +21,8 @@ constexpr int kMinLossyReviewCount = 3;
 constexpr double kMaxResidualLoss = 0.02;
 constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
+constexpr Duration kMaxRecoveryTime = 3 * kWindow;
+constexpr Duration kMaxRelapseTime = 2 * kWindow;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
 constexpr double kMinLossRatio = 0.8;
 constexpr double kMinDeliveryRatio = 0.7;
@@ -60,6 +62,8 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
       std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
   measurement.has_enough_sites = sites.has_enough_sites;
+  measurement.has_recovered_site = sites.has_recovered_site;
+  measurement.has_relapsed_site = sites.has_relapsed_site;
   measurement.is_reported = 2 * sum.reported_packets > sum.sent_packets;
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
@@ -78,10 +82,9 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   const Measurement measurement = measure_window(now, starts, samples);
   has_common_loss_ = measurement.loss > kCongestionLoss &&
                      (measurement.common_loss > kMaxResidualLoss || (cut_count_ > 0 && !is_confirmed()));
-  // Loss that began at a few sites may be their own, so an experiment that seems to end it has to be repeated.
-  if (!measurement.has_enough_sites && measurement.is_lasting && measurement.loss > kCongestionLoss &&
-      limit_ >= kUnlimitedRate)
-    foreign_loss_expiry_ = std::max(foreign_loss_expiry_, now);
+  if (candidate_rate_ > DataRate{}) return review_relapse(now, measurement);
+  if (cut_count_ > 0 && !is_confirmed() && measurement.is_reported && measurement.has_recovered_site)
+    return start_relapse_test(now, measurement);
   const bool is_new_loss =
       measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
@@ -95,21 +98,53 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
     loss_free_rates_ = {loss_free_rates_[1],
                         std::min(limit_, std::max(measurement.demand * kMaxRepairFactor,
                                                   measurement.send_rate * (1 / kMaxRepairFactor)))};
-  const bool is_idle = measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio;
-  if (cut_count_ > 0 &&
-      (has_recent_foreign_loss(now) || ((is_idle || !measurement.has_enough_sites) && !is_confirmed()))) {
-    // The other cause or the media may just have ended, or no site is left to tell. If not, the loss returns.
-    foreign_loss_expiry_ = kLongAgo;
-    settle_time_ = kWindow;
-    lift_limit();
-  } else if (cut_count_ > 0 && !is_confirmed() && !measurement.is_reported) {
-    return;
-  } else if (std::exchange(cut_count_, 0) > 0) {
-    confirmed_rate_ = limit_;
-    ++confirmation_count_;
+  if (cut_count_ > 0) {
+    review_cut(now, measurement);
   } else if (limit_ < kUnlimitedRate) {
     raise_limit(now, elapsed, measurement);
   }
+}
+
+// The loss has ended after a cut.
+void UplinkMeter::review_cut(Instant now, const Measurement& measurement) {
+  if (is_confirmed()) {
+    if (!has_recent_foreign_loss(now)) return confirm_limit();
+    // The other cause may just have ended. If not, the loss returns.
+    foreign_loss_expiry_ = kLongAgo;
+    lift_limit();
+  } else if (measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio) {
+    // The media has ended, or the sites limit their own rates.
+    lift_limit();
+  } else if (now - cut_time_ > kMaxRecoveryTime) {
+    attribute_loss_to_sites(now);
+  }
+}
+
+void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement) {
+  candidate_rate_ = has_common_loss_ ? std::min(limit_, measurement.get_delivery_rate()) * kDrainFactor : limit_;
+  limit_ = std::max(limit_, measurement.demand) * kMaxRepairFactor;
+  cut_time_ = now;
+  settle_time_ = kWindow / 4 + measurement.round_trip;
+}
+
+void UplinkMeter::review_relapse(Instant now, const Measurement& measurement) {
+  spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s without the limit", 100 * measurement.loss,
+                measurement.send_rate.to_mbps());
+  if (has_common_loss_ && measurement.has_relapsed_site) {
+    limit_ = std::exchange(candidate_rate_, {});
+    cut_time_ = now;
+    settle_time_ = kWindow / 4 + measurement.round_trip;
+    confirm_limit();
+  } else if (now - cut_time_ > kMaxRelapseTime) {
+    lift_limit();
+  }
+}
+
+void UplinkMeter::confirm_limit() {
+  cut_count_ = 0;
+  foreign_loss_expiry_ = kLongAgo;
+  confirmed_rate_ = limit_;
+  ++confirmation_count_;
 }
 
 void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
@@ -122,13 +157,7 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   // A full uplink delivers the same after a cut. Other loss leaves a fraction of each lower limit.
   const bool has_lost_throughput = cut_count_ >= 2 && delivery_rate < delivery_rate_ * kMinDeliveryRatio;
   delivery_rate_ = measurement.loss < kMaxLoss ? delivery_rate : DataRate{};
-  if (is_unaffected || has_lost_throughput || cut_count_ == kMaxCutCount) {
-    foreign_loss_memory_ = has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory)
-                                                        : kMinForeignLossMemory;
-    foreign_loss_ = max_loss_;
-    foreign_loss_expiry_ = now + foreign_loss_memory_;
-    return lift_limit();
-  }
+  if (is_unaffected || has_lost_throughput || cut_count_ == kMaxCutCount) return attribute_loss_to_sites(now);
   // If few repairs keep up with the demand, it may be only the bursts that exceed the uplink.
   const bool is_keeping_up = cut_count_ == 0 && delivery_rate >= measurement.demand &&
                              measurement.send_rate < measurement.demand * kMaxRepairFactor;
@@ -140,6 +169,14 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
   if (cut_count_ == 0 && measurement.send_rate > confirmed_rate_) limit_ = std::max(limit_, confirmed_rate_);
   ++cut_count_;
   cut_time_ = now;
+}
+
+void UplinkMeter::attribute_loss_to_sites(Instant now) {
+  foreign_loss_memory_ =
+      has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory) : kMinForeignLossMemory;
+  foreign_loss_ = max_loss_;
+  foreign_loss_expiry_ = now + foreign_loss_memory_;
+  lift_limit();
 }
 
 void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
@@ -155,9 +192,10 @@ bool UplinkMeter::has_recent_foreign_loss(Instant now) const {
 }
 
 void UplinkMeter::lift_limit() {
+  if (cut_count_ > 0) settle_time_ = kWindow;
   limit_ = kUnlimitedRate;
   cut_count_ = 0;
-  confirmed_rate_ = {};
+  confirmed_rate_ = candidate_rate_ = {};
 }
 
 }  // namespace feedrelay

@@ -29,9 +29,10 @@ struct UplinkSample {
   std::vector<LinkLoss> links;
 };
 
-// Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: the
-// meter limits the relay to the rate that arrives, and an edge gives that rate to its first subscriptions in full. They
-// then lose nothing on a full uplink, and as much as before behind policers of their own or on a lossy path.
+// Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: an
+// edge keeps sending the reference sites their whole rate, and changes only what the others get. With the total limited
+// to the rate that arrives, a reference site must receive its feeds in full, and without that limit its loss must
+// return. Neither policers nor a fault that ends meanwhile do both.
 // Afterwards the limit rises again, quickly while subscriptions wait for it.
 class UplinkMeter {
  public:
@@ -40,12 +41,14 @@ class UplinkMeter {
 
   // What the relay may send, or kUnlimitedRate.
   DataRate get_limit() const { return limit_; }
-  // True from the first experiment that has ended the loss, until the limit is lifted.
+  // True from the first experiment that has shown a full uplink, until the limit is lifted.
   bool is_confirmed() const { return confirmed_rate_ > DataRate{}; }
   // True while an unconfirmed limit holds, and until the workers' reports show that it was lifted.
   bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
   // True from the first sign of a full uplink, which may be too weak for an experiment.
   bool has_common_loss() const { return has_common_loss_; }
+  // As in SiteLossTracker.
+  uint64_t get_last_reference_site() const { return sites_.get_last_reference_site(); }
   // When the limit was last lowered.
   Instant get_cut_time() const { return cut_time_; }
   // Changes whenever loss has turned out to be the uplink's.
@@ -60,6 +63,8 @@ class UplinkMeter {
     bool is_lasting = false;   // An interruption is reported all at once.
     bool is_reported = false;  // The reports cover most of what was sent.
     bool has_enough_sites = false;
+    bool has_recovered_site = false;
+    bool has_relapsed_site = false;
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
 
@@ -69,6 +74,11 @@ class UplinkMeter {
   Measurement measure_window(Instant now, const std::vector<UplinkSample>& starts,
                              const std::vector<UplinkSample>& ends);
   void handle_loss(Instant now, const Measurement& measurement);
+  void start_relapse_test(Instant now, const Measurement& measurement);
+  void review_relapse(Instant now, const Measurement& measurement);
+  void confirm_limit();
+  void review_cut(Instant now, const Measurement& measurement);
+  void attribute_loss_to_sites(Instant now);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
   bool has_recent_foreign_loss(Instant now) const;
   void lift_limit();
@@ -83,6 +93,7 @@ class UplinkMeter {
   double max_loss_ = 0;
   DataRate delivery_rate_;  // After the previous cut. 0 if that is unknown.
   int cut_count_ = 0;
+  DataRate candidate_rate_;  // The limit that has ended the loss, while a higher one tests whether the loss returns.
   Instant cut_time_ = kLongAgo;
   // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that
   // one is known to have fitted.

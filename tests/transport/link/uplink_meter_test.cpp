@@ -154,6 +154,16 @@ TEST_F(UplinkMeterTest, AnExperimentThatLosesItsSitesConfirmsNothing) {
   EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
 }
 
+TEST_F(UplinkMeterTest, LossThatEndsDuringTheFirstExperimentConfirmsNothing) {
+  random_loss_ = 0.5;
+  run_until_limited();
+  ASSERT_TRUE(meter_.is_experiment());
+  random_loss_ = 0;
+  run_for(2s);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
+  EXPECT_EQ(meter_.get_limit(), kUnlimitedRate);
+}
+
 TEST_F(UplinkMeterTest, SitesWithoutReportsDoNotHideAFullUplink) {
   unreported_link_count_ = 20;
   uplink_rate_ = kDemand * 0.5;
