@@ -17,6 +17,7 @@ namespace {
 // What one thread carries with about half of its time to spare. A subscription also has a cost that is independent of
 // its bitrate.
 constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(11'000);
+constexpr DataRate kEdgeWorkerInput = DataRate::from_mbps(2'240);
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr double kEmulatorThreadFlowCount = 100;
@@ -126,8 +127,11 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
       {emulated_bitrate * cost_factor / kForwardingThreadLoad,
        static_cast<double>(plan.feeds.size() * (topology.regions + topology.archives)) / kEmulatorThreadFlowCount,
        static_cast<double>(gateway_count * gateway_count) / kEmulatorThreadGatewayLinkCount});
-  const double edge_workers = std::max(
-      edge_load / kEdgeWorkerLoad, subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount);
+  // An edge receives at most one feed for each of its subscriptions.
+  const DataRate edge_input = std::min(feed_bitrate * cost_factor, edge_load);
+  const double edge_workers =
+      std::max({edge_load / kEdgeWorkerLoad, edge_input / kEdgeWorkerInput,
+                subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount});
   // A short delay means small batches, many reports, and no time for a thread to fall behind.
   const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount) *
                               (plan.scenario.delay < 1s ? 2 : 1);
