@@ -19,6 +19,28 @@ constexpr Duration kFirstPacketTimeout = 100ms;
 // Well below kMaxReleaseLateness, so that a shrinking delay makes no packet late.
 constexpr Duration kMaxDelayStep = 8ms;
 constexpr size_t kMaxRunPackets = 256;
+// What a slow host takes to decrypt a packet and to send it to a decoder.
+constexpr Duration kWriteTime = 4us;
+// Both leave about half of the tolerance for a stall of the host, and for the error of the clock offset.
+constexpr Duration kMaxWriteLateness = 9ms;
+constexpr Duration kMaxBurstLead = 10ms;
+constexpr uint64_t kMinBurstPackets = kMaxWriteLateness / kWriteTime;
+constexpr uint64_t kBurstSampleStride = kMaxBurstLead / kWriteTime / 5;
+// No frame is longer than this much of its feed.
+constexpr Duration kMaxFrameDuration = 250ms;
+
+// One thread writes the packets one after another. Returns how much earlier it has to start with `first`, so that the
+// end of a very large frame is on time too.
+Duration get_burst_lead(const Epoch& epoch, const PacketHeader& first) {
+  Duration lead{};
+  if (epoch.get_wire_rate().get_bytes(kMaxFrameDuration) < kMinBurstPackets * kMaxPayloadBytes) return lead;
+  for (uint64_t count = kMinBurstPackets + kBurstSampleStride;; count += kBurstSampleStride) {
+    const Duration excess = kWriteTime * static_cast<int64_t>(count) - kMaxWriteLateness;
+    if (excess > kMaxBurstLead) return lead;
+    if (const Packet* packet = epoch.get_ring().find(first.sequence + count))
+      lead = std::max(lead, excess - std::max<Duration>(packet->get_header().timestamp - first.timestamp, 0s));
+  }
+}
 
 }  // namespace
 
@@ -89,10 +111,10 @@ ReleaseBuffer::Candidate ReleaseBuffer::find_first_packet(Instant now, Epoch& ep
   for (Sequence sequence = ring.find_held(first); sequence < ring.get_span().end;
        sequence = ring.find_held(sequence + 1)) {
     const PacketHeader& header = ring.find(sequence)->get_header();
-    const Instant slot = epoch.get_slot(header.timestamp);
+    const Instant time = epoch.get_slot(header.timestamp) - (early_release_ ? 0s : get_burst_lead(epoch, header));
     // Looking no further ahead keeps the scan short.
-    if (current_ || slot > now + lookahead_ || (header.is_keyframe && epoch.find_key(header.timestamp) != nullptr))
-      return {slot, &epoch, sequence};
+    if (current_ || time > now + lookahead_ || (header.is_keyframe && epoch.find_key(header.timestamp) != nullptr))
+      return {time, &epoch, sequence};
   }
   return {};
 }
@@ -180,7 +202,8 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
                                   : now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout
                                                                  : slot - lead_;
     if (sequence != current_->next && hole_deadline > now) return hole_deadline;
-    if (slot > now + lookahead_) return slot - lead_;
+    const Duration burst_lead = early_release_ ? 0s : get_burst_lead(epoch, first.get_header());
+    if (slot > now + lookahead_ + burst_lead) return slot - lead_ - burst_lead;
     if (is_host_late(epoch, &first)) {
       report_late_packets(now, epoch, sequence);
       sequence = ring.find_held(current_->next);
@@ -198,7 +221,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     signal_.record_release(now);
 
     const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
-    const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_), key_end - 1ns);
+    const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_ + burst_lead), key_end - 1ns);
     size_t run_size = 0;
     for (const Packet* packet = &first;
          run_size < run.size() && packet != nullptr && packet->get_header().timestamp <= last_due;

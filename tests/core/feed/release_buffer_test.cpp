@@ -38,6 +38,9 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
   void on_release(Instant time, Instant deadline, std::span<const Packet* const> packets,
                   const MediaKey& /*key*/) override {
     last_deadline = deadline;
+    write_end = std::max(write_end, time) + std::ssize(packets) * 4us;
+    max_write_lateness = std::max(max_write_lateness, write_end - (deadline - kMaxReleaseLateness));
+    max_earliness = std::max(max_earliness, deadline - kMaxReleaseLateness - time);
     for (const Packet* packet : packets) record(time, fmt::format("packet {}", packet->get_header().sequence));
   }
   void on_gap(Instant time, EpochId /*epoch*/, SequenceRange range) override {
@@ -62,6 +65,10 @@ class ReleaseBufferTest : public testing::Test, public ReleaseListener {
 
   Instant now;
   Instant last_deadline;
+  // Of a listener that takes 4 us for each packet.
+  Instant write_end;
+  Duration max_write_lateness{};
+  Duration max_earliness{};
   Feed feed{"feed", kTestFeedParameters};
   ReleaseBuffer buffer{feed, *this, 0s, 0s};
   Log log;
@@ -87,6 +94,27 @@ TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
   receive(1, 10ms, true);
   run_until(1100ms);
   EXPECT_EQ(log, (Log{"1010 packet 1", "1020 packet 2", "1030 packet 3"}));
+}
+
+// A keyframe has 5,700 packets at 1 Gbit/s.
+TEST_F(ReleaseBufferTest, ReleasesAKeyframeOfAGigabitFeedEarlyEnoughToWriteItWithinItsSlot) {
+  constexpr Sequence kFramePackets = 5700;
+  feed.set_parameters({1s, DataRate::from_mbps(1000)});
+  for (Sequence sequence = 0; sequence < 2 * kFramePackets; ++sequence)
+    receive(sequence, sequence < kFramePackets ? 50ms : 150ms, sequence % kFramePackets == 0);
+  run_until(1200ms);
+  EXPECT_EQ(std::ranges::count_if(log, [](const std::string& line) { return line.find("packet") != line.npos; }),
+            2 * kFramePackets);
+  EXPECT_LE(max_write_lateness, 14ms);
+  EXPECT_LE(max_earliness, 10ms);
+}
+
+TEST_F(ReleaseBufferTest, ReleasesNoPacketOfASmoothFastFeedEarly) {
+  feed.set_parameters({1s, DataRate::from_mbps(1500)});
+  for (Sequence sequence = 0; sequence < 10'000; ++sequence) receive(sequence, 50ms + sequence * 7us, sequence == 0);
+  run_until(1200ms);
+  EXPECT_EQ(log.back(), "1120 packet 9999");
+  EXPECT_EQ(max_earliness, 0s);
 }
 
 TEST_F(ReleaseBufferTest, ReportsAGapBeforeTheNextPacketAndNeverFillsIt) {

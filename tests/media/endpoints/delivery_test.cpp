@@ -1,7 +1,6 @@
 #include "media/endpoints/delivery.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/media/scratch_file.h"
 
@@ -141,16 +140,6 @@ TEST_F(DeliveryTest, ReportsASuspensionBeforeOrDuringTheWriteAsHostLate) {
   EXPECT_THAT(output_.sequences, ElementsAre(1, 3));
   EXPECT_THAT(file_.read_text(), AllOf(testing::HasSubstr("host_late"), Not(testing::HasSubstr("output_blocked"))));
   EXPECT_EQ(delivery_.get_counters().late_packets, 2);
-}
-
-// An open bug: one thread writes a whole keyframe, which has 5,700 packets at 1 Gbit/s. The test assumes 4 us for each.
-TEST_F(DeliveryTest, WritesAKeyframeOfAGigabitFeedWithinItsSlot) {
-  output_.on_write = [this] { output_.time = Instant(std::ssize(output_.sequences) * 4us); };
-  for (Sequence sequence = 0; sequence < 5700; ++sequence) queue_packet(0ms, sequence);
-  delivery_.poll(Instant(0ms));
-  finish_delivery();
-  EXPECT_GE(output_.sequences.size(), 3000U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivery_.get_counters().late_packets, 0), "late_packets");
 }
 
 TEST_F(DeliveryTest, ExtendsAGapToThePacketsThatWouldExpireDuringItsReport) {
