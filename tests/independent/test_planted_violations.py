@@ -290,3 +290,42 @@ def test_link_fault_that_was_not_injected_does_not_pass(run):
     run.plan.faults.append(Fault("partition", 10, 12, ["gateway-us"], ["gateway-eu"]))
     run.injecting_machines.remove("gateway-us")
     assert run.get_broken_rules() == {"record_incomplete"}
+
+
+@pytest.mark.parametrize(
+    "target, peer, expected", [("client-us", "edge-us-1", {"false_suspension"}), ("edge-us-1", "gateway-us", set())]
+)
+def test_only_a_short_link_of_a_relay_explains_uplink_saturated(run, target, peer, expected):
+    run.plan.faults.append(Fault("rate_limit", 10, 15, [target], [peer], value=1))
+    run.other_output.append((12.001, make_event("suspended", reason="uplink_saturated")))
+    assert run.get_broken_rules() == expected
+
+
+def test_warning_of_a_small_mtu_needs_one(run):
+    run.extra_entries.append({"type": "mtu_warning", "subject": "edge-us-1.log", "time": 0, "line": "small MTU"})
+    assert run.get_broken_rules() == {"false_mtu_warning"}
+    run.plan.faults.append(Fault("small_mtu", 10, 15, ["client-us"], ["edge-us-1"]))
+    assert run.get_broken_rules() == set()
+
+
+@pytest.mark.parametrize("first, expected", [(376, set()), (370, {"missed"})])
+def test_cpu_limit_of_a_client_excuses_no_earlier_slot(run, first, expected):
+    run.plan.faults.append(Fault("cpu_limit", 10, 14, ["client-us"], value=0.01))
+    run.lose_packets(first, 670)
+    assert run.get_broken_rules() == expected
+
+
+def test_packets_from_a_fifth_of_the_delay_before_the_end_of_a_cpu_limit_are_owed(run):
+    run.plan.faults.append(Fault("cpu_limit", 10, 14, ["venue-eu"], value=0.01))
+    run.lose_packets(500, 680)
+    assert [(violation.rule, violation.packet_count) for violation in run.check().violations] == [("missed", 6)]
+
+
+@pytest.mark.parametrize("sequences, expected", [((500, 501), set()), ((500,), {"late"})])
+def test_slow_send_excuses_only_its_own_packet(run, sequences, expected):
+    for index in range(500, PACKET_COUNT):
+        run.shift_release(index, 0.025 if index < 502 else 0.01)
+    for sequence in sequences:
+        entry = {"type": "slow_send", "subject": "feed", "time": 10, "stream": 0, "sequence": sequence}
+        run.extra_entries.append(entry | {"duration": 0.02})
+    assert run.get_broken_rules() == expected

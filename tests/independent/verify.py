@@ -4,7 +4,6 @@
 import argparse
 import json
 import sys
-from contextlib import ExitStack
 from pathlib import Path
 
 from verifier.checker import check_run
@@ -12,11 +11,11 @@ from verifier.clock import Clock, serve_reference_time
 from verifier.context import HostContext
 from verifier.generate import Workload, fill_plan
 from verifier.host import run_host
-from verifier.local_run import record_run
-from verifier.namespaces import REFERENCE_ADDRESS, NamespaceNetwork
+from verifier.namespaces import record_run_in_namespaces
 from verifier.network_files import write_network_files
 from verifier.plan import load_plan, save_plan
 from verifier.record import load_record, open_record_file
+from verifier.scenarios import SCENARIOS
 
 
 def parse_address(text: str) -> tuple[str, int]:
@@ -32,6 +31,11 @@ def run_plan_command(options: argparse.Namespace) -> int:
     return 0
 
 
+def run_scenario_command(options: argparse.Namespace) -> int:
+    save_plan(SCENARIOS[options.name](options.scale, options.seed), options.output)
+    return 0
+
+
 def run_reference_command(options: argparse.Namespace) -> int:
     serve_reference_time(options.address, options.start_in, open_record_file(options.record_dir, "reference"))
     return 0
@@ -41,17 +45,18 @@ def run_host_command(options: argparse.Namespace) -> int:
     plan = load_plan(options.plan)
     directories = (options.network_dir, options.data_dir, options.record_dir, options.log_dir)
     programs = (options.program, options.receiver_library.resolve())
-    context = HostContext(plan, plan.get_machine(options.machine), Clock(), *programs, *directories, options.log_level)
-    run_host(context, options.reference, options.user, options.snapshot_dir or options.data_dir, options.monitor)
+    machine = plan.get_machine(options.machine)
+    context = HostContext(plan, machine, Clock(), *programs, *directories, options.log_level, options.cpu_group)
+    snapshot_directory = options.snapshot_dir or options.data_dir
+    monitored_machines = options.monitor_for or [machine.name]
+    run_host(context, options.reference, options.user, snapshot_directory, options.monitor, monitored_machines)
     return 0
 
 
 def run_namespaces_command(options: argparse.Namespace) -> int:
     plan = load_plan(options.plan)
     programs = (options.program.resolve(), options.receiver_library.resolve())
-    with ExitStack() as resources:
-        network = NamespaceNetwork(plan, resources)
-        record_run(plan, *programs, options.record_dir.resolve(), REFERENCE_ADDRESS, network.get_prefix)
+    record_run_in_namespaces(plan, *programs, options.record_dir.resolve())
     return 0
 
 
@@ -70,12 +75,15 @@ def parse_options() -> argparse.Namespace:
     plan = commands.add_parser("plan", help="draw a workload and faults; write network.toml, keys and profiles")
     plan.set_defaults(run_command=run_plan_command)
     plan.add_argument("--inventory", type=Path, required=True, help="a plan that has only machines and feeds")
-    plan.add_argument("--output", type=Path, required=True)
-    plan.add_argument("--seed", type=int, default=0)
     plan.add_argument("--subscriptions", type=int, default=24, help="how many stay for the whole run")
     plan.add_argument("--surge-at", type=float, nargs="*", default=[], metavar="SECONDS")
     plan.add_argument("--burst", type=int, default=0, help="how many of a surge join one feed in its first 2 s")
     plan.add_argument("--fault-gap", type=float, default=0, help="mean seconds between random faults; 0 for none")
+
+    scenario = commands.add_parser("scenario", help="write the plan of a predefined scenario")
+    scenario.set_defaults(run_command=run_scenario_command)
+    scenario.add_argument("name", choices=SCENARIOS)
+    scenario.add_argument("--scale", type=float, default=1, help="multiplies the bitrates of 20 to 35 Mbit/s")
 
     reference = commands.add_parser("reference", help="serve the run's time")
     reference.set_defaults(run_command=run_reference_command)
@@ -90,8 +98,10 @@ def parse_options() -> argparse.Namespace:
     host.add_argument("--snapshot-dir", type=Path, help="holds the copy of an old disk (default: --data-dir)")
     host.add_argument("--log-dir", type=Path, required=True)
     host.add_argument("--log-level", default="info")
+    host.add_argument("--cpu-group", type=Path, help="the control group for the machine's CPU limits")
     host.add_argument("--user", help="the user that runs the node")
     host.add_argument("--monitor", choices=["off", "normal", "real-time"], default="off", help="the monitor's priority")
+    host.add_argument("--monitor-for", nargs="+", metavar="MACHINE", help="all machines that share these CPUs")
 
     namespaces = commands.add_parser("namespaces", help="run all machines here, each in a network namespace")
     namespaces.set_defaults(run_command=run_namespaces_command)
@@ -99,6 +109,9 @@ def parse_options() -> argparse.Namespace:
     check = commands.add_parser("check", help="check the record; exit with 1 on any violation")
     check.set_defaults(run_command=run_check_command)
 
+    for command in (plan, scenario):
+        command.add_argument("--output", type=Path, required=True)
+        command.add_argument("--seed", type=int, default=0)
     for command in (plan, host, namespaces):
         command.add_argument("--program", type=Path, required=True, help="the feedrelay executable")
     for command in (host, namespaces):

@@ -68,7 +68,9 @@ class DeliveryCheck:
     def check_signal_loss(self) -> None:
         first, last = self.missing_frames[0], self.missing_frames[-1]
         deadline = first.time + self.delay + SIGNAL_LOSS_TIMEOUT
-        stalls = self.evidence.health.find_faults(("stall",), self.subscription.name, first.time, deadline)
+        find_faults = self.evidence.health.find_faults
+        stalls = find_faults(("stall",), self.subscription.name, first.time, deadline)
+        stalls += find_faults(("cpu_limit",), self.subscription.machine, first.time + self.delay, deadline)
         if last.time - first.time > SIGNAL_LOSS_TIMEOUT and not stalls:
             if self.signal_loss_time is None or self.signal_loss_time > deadline:
                 self.add_violation("signal_loss_late", deadline, f"signal_lost came at {self.signal_loss_time}")
@@ -93,9 +95,11 @@ class DeliveryCheck:
         packet_count = run["last"] - run["first"] + 1
         earliest, latest = run["min_transit"] - self.delay, run["max_transit"] - self.delay
         # If the source was preempted after reading its clock, the true timestamp is later by at most that long.
-        send_duration = self.streams[run["stream"]].send_durations.get(run["first"], 0)
-        if send_duration and packet_count == 1:
-            earliest = latest = min(latest, max(0, latest - send_duration))
+        send_durations = self.streams[run["stream"]].send_durations
+        sequences = range(run["first"], run["last"] + 1)
+        if all(sequence in send_durations for sequence in sequences):
+            latest = min(latest, max(0, latest - min(send_durations[sequence] for sequence in sequences)))
+            earliest = min(earliest, latest)
         self.evidence.report.add_duration("release_error", max(-earliest, latest), packet_count)
         if earliest < -TOLERANCE or latest > TOLERANCE:
             detail = (

@@ -1,6 +1,7 @@
 """Checks the record of a run against every promise that a client can observe."""
 
 from .check_admission import AdmissionCheck
+from .check_alarms import check_mtu_warnings, check_suspensions
 from .check_archive import ReplayCheck, SavingCheck
 from .check_delivery import DeliveryCheck
 from .evidence import Evidence
@@ -89,6 +90,8 @@ def check_run(plan: Plan, record: Record) -> Report:
         SavingCheck(evidence, feed.name).run()
     for replay in plan.replays:
         ReplayCheck(evidence, replay).run()
+    check_suspensions(evidence)
+    check_mtu_warnings(evidence)
     describe_conditions(evidence)
     annotate_violations(evidence)
     return evidence.report

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from .clock import Clock
+from .cpu_group import get_join_prefix
 from .network_files import get_profile_path
 from .plan import Machine, Plan
 from .record import WriteEntry, open_record_file
@@ -23,6 +24,7 @@ class HostContext:
     record_directory: Path
     log_directory: Path
     log_level: str
+    cpu_group: Path | None
 
     def open_record(self, part: str) -> WriteEntry:
         return open_record_file(self.record_directory, f"{self.machine.name}.{part}")
@@ -32,7 +34,8 @@ class HostContext:
             log.write(f"--- started at run time {self.clock.get_time():.3f}\n".encode())
             log.flush()
             command = [str(self.program), *arguments, "--log-level", self.log_level]
-            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log, **options)
+            prefix = get_join_prefix(self.cpu_group) if self.cpu_group else []
+            return subprocess.Popen(prefix + command, stdin=subprocess.DEVNULL, stderr=log, **options)
 
     def get_client_arguments(self, subcommand: str, feed: str) -> list[str]:
         profile = get_profile_path(self.network_directory, self.machine)

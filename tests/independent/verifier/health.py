@@ -14,7 +14,7 @@ ROUND_TRIP_COUNT = 6
 SLOT_UNCERTAINTY = 0.005
 DOWN_FAULTS = (*STOP_FAULTS, "outage", "kill_publisher")
 FREEZE_FAULTS = ("pause", "stall")
-BLOCKING_FAULTS = (*LINK_FAULTS, *DOWN_FAULTS, *FREEZE_FAULTS)
+BLOCKING_FAULTS = (*LINK_FAULTS, *DOWN_FAULTS, *FREEZE_FAULTS, "cpu_limit")
 
 
 def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
@@ -69,7 +69,7 @@ class Health:
 
     def extend_fault(self, fault: Fault) -> Fault:
         is_short_freeze = fault.kind in FREEZE_FAULTS and fault.end - fault.start <= self.maximum_interruption
-        if fault.kind in LINK_FAULTS or is_short_freeze:
+        if fault.kind in (*LINK_FAULTS, "cpu_limit") or is_short_freeze:
             return fault
         recovery_time = 0 if fault.kind in FREEZE_FAULTS else RESTART_TIME
         return dataclasses.replace(fault, kind="down", end=fault.end + recovery_time)
@@ -139,8 +139,9 @@ class Health:
                 machine_blocks.add(index)
             else:
                 continue
-            # A subscriber that is frozen at the slot cannot release the packet, however short the freeze is.
-            if block.kind == "stall" and block.start <= slot <= block.end:
+            # A subscriber that is frozen or starved at the slot cannot release the packet, however short the freeze is.
+            is_subscriber = block.kind == "stall" or (block.kind == "cpu_limit" and client in block.targets)
+            if is_subscriber and block.start <= slot <= block.end:
                 return False
             if block.kind != "down" and block.get_overlap(timestamp, slot) <= self.maximum_interruption:
                 interruptions.append(index)

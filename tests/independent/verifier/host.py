@@ -60,7 +60,12 @@ def follow_schedule(context: HostContext, injector: MachineFaults | NodeFaults, 
 
 
 def run_host(
-    context: HostContext, reference: tuple[str, int], user: str | None, snapshot_directory: Path, monitor: str
+    context: HostContext,
+    reference: tuple[str, int],
+    user: str | None,
+    snapshot_directory: Path,
+    monitor: str,
+    monitored_machines: list[str],
 ) -> None:
     """Returns when the machine's clients have finished. A machine with a node runs until SIGTERM."""
     synchronizer = ClockSynchronizer(context.clock, reference, context.machine.name, context.open_record("clock"))
@@ -69,10 +74,10 @@ def run_host(
     if monitor != "off":
         start_process(monitor_cpu_use, context)
         for cpu in os.sched_getaffinity(0):
-            start_process(monitor_stalls, context, cpu, monitor == "real-time")
+            start_process(monitor_stalls, context, cpu, monitor == "real-time", monitored_machines)
     synchronizer.start_tracking()
 
-    injectors: list[MachineFaults | NodeFaults] = [MachineFaults(context.plan, context.machine)]
+    injectors: list[MachineFaults | NodeFaults] = [MachineFaults(context.plan, context.machine, context.cpu_group)]
     node = NodeFaults(context, user, snapshot_directory) if context.machine.role in NODE_ROLES else None
     injectors += [node] if node else []
     stop = threading.Event()

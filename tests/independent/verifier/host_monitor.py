@@ -11,8 +11,11 @@ STALL_THRESHOLD = 0.005
 REAL_TIME_PRIORITY = 2  # Above subscribers that run under `chrt -r 1`.
 
 
-def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool) -> None:
-    """At real-time priority, a late wake-up means that the CPU itself was taken away, as by a hypervisor."""
+def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool, machines: list[str]) -> None:
+    """At real-time priority, a late wake-up means that the CPU itself was taken away, as by a hypervisor.
+
+    The stalls are recorded for all `machines`, which share the CPU.
+    """
     write_entry = context.open_record(f"cpu{cpu}")
     os.sched_setaffinity(0, {cpu})
     if is_real_time:
@@ -23,13 +26,16 @@ def monitor_stalls(context: HostContext, cpu: int, is_real_time: bool) -> None:
         now = time.monotonic()
         if (stall := now - previous - SLEEP_INTERVAL) > STALL_THRESHOLD:
             start = context.clock.get_time() - stall
-            write_entry({"type": "host_stall", "subject": context.machine.name, "time": start, "duration": stall})
+            for machine in machines:
+                write_entry({"type": "host_stall", "subject": machine, "time": start, "duration": stall})
         previous = now
 
 
 def read_cpu_ticks() -> tuple[int, int]:
-    """Returns the idle and the total ticks of all CPUs."""
-    ticks = [int(value) for value in Path("/proc/stat").read_text().split()[1:9]]
+    """Returns the idle and the total ticks of the CPUs that this process may use."""
+    names = {f"cpu{cpu}" for cpu in os.sched_getaffinity(0)}
+    rows = [row for line in Path("/proc/stat").read_text().splitlines() if (row := line.split())[0] in names]
+    ticks = [sum(int(row[column]) for row in rows) for column in range(1, 9)]
     return ticks[3] + ticks[4], sum(ticks)
 
 

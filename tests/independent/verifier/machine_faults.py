@@ -1,9 +1,11 @@
-"""Link and clock faults. They need root and act on the whole machine, so they suit dedicated test hosts only."""
+"""Link, CPU and clock faults. They need root and act on the whole machine, so they suit test hosts only."""
 
 import ctypes
 import subprocess
 import time
+from pathlib import Path
 
+from .cpu_group import set_cpu_limit
 from .plan import LINK_FAULTS, Fault, Machine, Plan
 
 TABLE = "ip feedrelay_verify"
@@ -49,20 +51,26 @@ def set_clock_drift(parts_per_million: float) -> None:
 class MachineFaults:
     """Makes the machine's state follow the set of active faults."""
 
-    def __init__(self, plan: Plan, machine: Machine) -> None:
+    def __init__(self, plan: Plan, machine: Machine, cpu_group: Path | None) -> None:
         self.plan = plan
         self.machine = machine
+        self.cpu_group = cpu_group
         self.faults = {
             index: fault
             for index, fault in enumerate(plan.faults)
             if format_drop_rules(plan, machine, fault)
-            or (fault.kind in ("clock_step", "clock_drift") and machine.name in fault.targets)
+            or (fault.kind in ("clock_step", "clock_drift", "cpu_limit") and machine.name in fault.targets)
         }
+        if not cpu_group and any(fault.kind == "cpu_limit" for fault in self.faults.values()):
+            raise ValueError(f"the fault cpu_limit on {machine.name} needs --cpu-group")
         self.clock_step = 0.0
         self.clock_drift = 0.0
 
     def apply_faults(self, faults: list[Fault]) -> None:
-        if self.faults:
+        if self.cpu_group:
+            limits = [fault.value for fault in faults if fault.kind == "cpu_limit"]
+            set_cpu_limit(self.cpu_group, min(limits, default=self.machine.cpu_limit))
+        if any(fault.kind in LINK_FAULTS for fault in self.faults.values()):
             set_drop_rules([rule for fault in faults for rule in format_drop_rules(self.plan, self.machine, fault)])
         clock_step = sum(fault.value for fault in faults if fault.kind == "clock_step")
         if clock_step != self.clock_step:

@@ -23,10 +23,12 @@ class Machine:
     venue: str = ""
     port: int = 7000
     uplink_mbps: float = 0
-    # Only for runs in network namespaces: the link in each direction, and the cores in the syntax of taskset.
+    # Only for runs in network namespaces: the link in each direction, the cores in the syntax of taskset, and the CPU
+    # time of all of the machine's feedrelay processes together, in cores (0 for no limit).
     link_mbps: float = 1000
     queue_ms: float = 50
     cores: str = ""
+    cpu_limit: float = 0
 
     def get_path_port(self, path: int) -> int:
         return self.port + 2 * path
@@ -68,7 +70,8 @@ class Fault:
     A link fault lies between `targets` and `peers`, on one path or on all. Under "one_way_partition" the targets do
     not hear the peers. `value` is the percentage of "heavy_loss", the seconds of "clock_step" or the parts per million
     of "clock_drift". Under "rate_limit" the targets receive at most `value` Mbit/s from the peers, which must be less
-    than they need. The checker adds "outage" faults for hosts that it saw go down.
+    than they need. Under "cpu_limit" they have `value` cores, which must be too few as well. The checker adds
+    "outage" faults for hosts that it saw go down.
     """
 
     kind: str
@@ -95,7 +98,11 @@ class Fault:
 
 @dataclass
 class Plan:
-    """Sources run from their `start` to `duration`. The round trips are the longest that the network's links have."""
+    """Sources run from their `start` to `duration`. The round trips are the longest that the network's links have.
+
+    In network namespaces, a link between regions adds the difference of the two round trips, and `loss_percent` maps
+    "REGION-REGION" to the random loss in each direction.
+    """
 
     duration: float
     delay: float
@@ -106,6 +113,7 @@ class Plan:
     subscriptions: list[Subscription] = field(default_factory=list)
     replays: list[Replay] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    loss_percent: dict[str, float] = field(default_factory=dict)
 
     def get_machine(self, name: str) -> Machine:
         return next(machine for machine in self.machines if machine.name == name)

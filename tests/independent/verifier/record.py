@@ -34,10 +34,15 @@ class Record:
 
 
 def load_record(record_directory: Path) -> Record:
+    """Also reads the warnings of a small MTU from any log in the directory. They have the time zero."""
     record = Record()
     for path in sorted(record_directory.rglob("*.jsonl")):
         with path.open() as file:
             for line in file:
                 if line.endswith("\n"):
                     record.add_entry(json.loads(line))
+    for path in sorted(record_directory.rglob("*.log")):
+        for line in path.read_text(errors="replace").splitlines():
+            if "small MTU" in line:
+                record.add_entry({"type": "mtu_warning", "subject": path.name, "time": 0, "line": line})
     return record
