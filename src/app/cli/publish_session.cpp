@@ -92,7 +92,8 @@ PublishSession::PublishSession(ClientSetup& setup, const InputGroupOptions& inpu
                   .continues_rtp_sequence = true,
                   .on_write_ahead = std::bind_front(&PublishSession::write_packet_ahead, this),
                   .on_tentative_packet = std::bind_front(&PublishSession::write_tentative_packet, this),
-                  .get_input_delay = [this] { return inputs_.get_receive_delay(); },
+                  .input_queries = {.get_delay = [this] { return inputs_.get_receive_delay(); },
+                                    .get_unread_time = [this] { return inputs_.get_unread_time(); }},
                   .airs_whole_input =
                       std::ranges::count(inputs.urls, Scheme::kFile, &Url::scheme) == std::ssize(inputs.urls)}),
       input_start_timer_(loop_, [this](Instant now) { return start_unaccepted_input(now); }),

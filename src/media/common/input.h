@@ -40,6 +40,8 @@ class Input {
   virtual Duration get_hold_time() const { return {}; }
   // How long it can take until the input has delivered what it has received by now.
   virtual Duration get_receive_delay() const { return {}; }
+  // While packets wait in the kernel: a time before which none of them has arrived. Otherwise kNever.
+  virtual Instant get_unread_time() const { return kNever; }
 };
 
 // For an input that has a thread of its own. Packets that the loop has not taken when it is destroyed are dropped.

@@ -76,6 +76,12 @@ Duration InputGroup::get_receive_delay() const {
   return delay > Duration{} ? delay + kReceiveDelayMargin : delay;
 }
 
+Instant InputGroup::get_unread_time() const {
+  Instant time = kNever;
+  for (const Member& member : members_) time = std::min(time, member.input->get_unread_time());
+  return time;
+}
+
 void InputGroup::close_inputs() { members_.clear(); }
 
 Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {

@@ -55,6 +55,8 @@ class InputGroup {
   void start(DataRate declared_rate);
   // After this long, the inputs have delivered what they have received by now.
   Duration get_receive_delay() const;
+  // The earliest of Input::get_unread_time.
+  Instant get_unread_time() const;
   void close_inputs();
   bool is_open() const { return !members_.empty(); }
 

@@ -112,6 +112,11 @@ class UdpInput final : public Input {
 
   uint64_t get_read_count() const { return read_count_; }
 
+  Instant get_unread_time() const override {
+    std::vector<pollfd> entries = poll_entries_;
+    return !datagrams_.empty() || poll(entries.data(), entries.size(), 0) > 0 ? drain_time_ : kNever;
+  }
+
  private:
   struct Slot {
     NativeAddress source;
@@ -133,6 +138,7 @@ class UdpInput final : public Input {
     read_sockets();
     const uint64_t count = read_count_ - previous_count;
     if (!datagrams_.empty() || count >= kMaxDatagramsPerPass) return kLongAgo;
+    drain_time_ = now;
     if (has_large_queue_ && read_count_ != std::exchange(polled_count_, read_count_)) {
       watchers_.clear();
       return now + kReadInterval;
@@ -240,7 +246,8 @@ class UdpInput final : public Input {
   EventLoop& loop_;
   bool has_large_queue_;
   uint64_t read_count_ = 0;
-  uint64_t polled_count_ = 0;  // read_count_ when the sockets were last found empty.
+  uint64_t polled_count_ = 0;      // read_count_ when the sockets were last found empty.
+  Instant drain_time_ = kLongAgo;  // The start of the last pass that left nothing to deliver.
   ArrivalClock clock_{read_clock_pair()};
   std::vector<Slot> slots_{kBatchSize};
   std::vector<StampedDatagram> datagrams_;
@@ -272,6 +279,8 @@ class MulticastInput final : public Input {
           input_.emplace(options_, std::move(sockets), loop_, listener_);
         });
   }
+
+  Instant get_unread_time() const override { return input_ ? input_->get_unread_time() : kNever; }
 
  private:
   Instant check_interface(Instant now) {

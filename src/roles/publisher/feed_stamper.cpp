@@ -179,7 +179,7 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
     last_arrival_time_ = std::max(last_arrival_time_, input.arrival_time);
   }
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
-    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
+    epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.input_queries);
   const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe, input.rtp_step);
   // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
   const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
@@ -252,7 +252,7 @@ void FeedStamper::update_feed(Instant now) {
   for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
   new_packets_.clear();
   epoch_.set_join_flags(linker_.get_join_flags());
-  epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.get_input_delay);
+  epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.input_queries);
 }
 
 EpochId FeedStamper::draw_epoch_id(std::optional<RtpPosition> rtp_position) {

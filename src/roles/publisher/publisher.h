@@ -11,6 +11,7 @@
 #include "core/feed/publication_state.h"
 #include "roles/protocol/input_history.h"
 #include "roles/protocol/status.h"
+#include "roles/publisher/source_epoch.h"
 #include "transport/connection/environment.h"
 
 namespace feedrelay {
@@ -34,8 +35,7 @@ struct PublisherOptions {
   std::function<void(const PacketHeader& header, Bytes payload, bool is_keyframe_final)> on_write_ahead;
   // Called for input that has no sequence number in the current epoch. See TentativeInput.
   std::function<void(const PacketHeader& header, Bytes payload)> on_tentative_packet;
-  // How long the input can hold a packet that it has received.
-  std::function<Duration()> get_input_delay;
+  InputQueries input_queries;
   // The input is a file or a pipe. Unless it is a copy, what it delivers before the predecessor's end airs afterwards.
   bool airs_whole_input = false;
 };

@@ -8,6 +8,14 @@
 
 namespace feedrelay {
 
+// What a publisher may ask its input. Each is optional.
+struct InputQueries {
+  // How long the input can hold a packet that it has received.
+  std::function<Duration()> get_delay;
+  // While packets wait to be read: a time before which none of them has arrived. Otherwise kNever.
+  std::function<Instant()> get_unread_time;
+};
+
 class SourceEpoch {
  public:
   // Timestamps are the monotonic clock plus `clock_offset`.
@@ -39,11 +47,10 @@ class SourceEpoch {
 
   // Advances the heartbeat in `feed`, and generates keys one period ahead so that they reach subscribers before they
   // are needed. With `is_finished`, the heartbeat stops once it has passed the last packet.
-  // `get_input_delay` is that of PublisherOptions.
   void update_feed(Instant now, Feed& feed, const HostClock& host_clock, bool is_finished,
-                   const std::function<Duration()>& get_input_delay = {}) {
+                   const InputQueries& input = {}) {
     const WallTime wall_time = get_timestamp(now);
-    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now, get_input_delay));
+    const WallTime heartbeat = get_timestamp(update_heartbeat_time(now, input));
     if (!is_finished || info_.heartbeat <= get_timestamp(last_arrival_time_)) info_.heartbeat = heartbeat;
     key_end_ = std::max(key_end_, get_key_generation(wall_time - feed.get_parameters().delay));
     for (; key_end_ <= get_key_generation(wall_time) + 1; ++key_end_)
@@ -58,17 +65,24 @@ class SourceEpoch {
   static constexpr Duration kMinStallDuration = 500ms;
   // Enough to read the receive buffer, and for the next frame, whose first datagram tells of an overflow.
   static constexpr Duration kInputDrainTime = 100ms;
+  // Longer than the time between frames, and shorter than any silence that a subscriber acts on. It saves a system
+  // call.
+  static constexpr Duration kMaxUncheckedSilence = 50ms;
 
-  // A heartbeat claims that no further input has arrived before it. After a stall of the process, some may be unread.
+  // A heartbeat claims that no further input has arrived before it. A process that lacks CPU time may have
+  // left some unread, and after a stall the kernel may have dropped some.
   // An input whose buffer has run empty in the stall may hold those packets for its whole delay, and librist holds
   // those behind a loss for twice as long.
-  Instant update_heartbeat_time(Instant now, const std::function<Duration()>& get_input_delay) {
+  Instant update_heartbeat_time(Instant now, const InputQueries& input) {
     if (now - kMinStallDuration > update_time_) {
-      const Duration input_delay = get_input_delay ? get_input_delay() : Duration{};
+      const Duration input_delay = input.get_delay ? input.get_delay() : Duration{};
       drain_time_ = now + kInputDrainTime + (now - input_delay > update_time_ ? 2 * input_delay : Duration{});
     }
     update_time_ = now;
-    heartbeat_time_ = now < drain_time_ ? std::max(heartbeat_time_, last_arrival_time_) : now;
+    Instant read_time = now < drain_time_ ? kLongAgo : now;
+    if (input.get_unread_time && read_time - kMaxUncheckedSilence > last_arrival_time_)
+      read_time = std::min(read_time, input.get_unread_time());
+    heartbeat_time_ = read_time < now ? std::max({heartbeat_time_, last_arrival_time_, read_time}) : now;
     return heartbeat_time_;
   }
 

@@ -56,6 +56,21 @@ TEST_P(EndpointTest, CarriesPacketsAfterEitherSideReturns) {
   expect_transfer();
 }
 
+TEST_P(EndpointTest, ADatagramInputTellsWhileItHasUnreadPackets) {
+  const std::string_view url = GetParam().input;
+  if (!url.starts_with("udp") && !url.starts_with("rtp")) return;
+  open_output();
+  open_input();
+  ASSERT_NO_FATAL_FAILURE(expect_transfer());
+  const Input& input = recorder_->get_input();
+  ASSERT_TRUE(recorder_->run_until([&] { return input.get_unread_time() == kNever; }));
+  const Instant send_time = read_monotonic_clock();
+  write_payloads(*output_, create_numbered_payloads(1));
+  for (int count = 0; count < 5000 && input.get_unread_time() == kNever; ++count) std::this_thread::sleep_for(1ms);
+  EXPECT_LE(input.get_unread_time(), send_time);
+  EXPECT_TRUE(recorder_->run_until([&] { return input.get_unread_time() == kNever; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Protocols, EndpointTest,
     testing::Values(
