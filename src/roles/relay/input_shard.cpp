@@ -19,7 +19,11 @@ InputShard::InputShard(const Environment& environment, Role role, const ShardCon
       loads_(loads),
       router_(environment, context, worker.get_endpoint(), *this,
               [&worker](const std::string& name) { return worker.find_node_link(name); }) {
-  worker.set_receives_feeds();
+  worker.set_input_feeds([&feeds] {
+    std::vector<const Feed*> live_feeds;
+    for (const FeedLoad& load : feeds.list_feed_loads()) live_feeds.push_back(feeds.find_feed(load.name));
+    return live_feeds;
+  });
 }
 
 void InputShard::set_config(Instant now, const std::shared_ptr<const NetworkConfig>& config) {

@@ -39,7 +39,7 @@ class RelayWorker {
 
   Endpoint& get_endpoint() { return endpoint_; }
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config);
-  void set_receives_feeds() { scheduler_.set_receives_feeds(); }
+  void set_input_feeds(Scheduler::FeedLister list_feeds) { scheduler_.set_input_feeds(std::move(list_feeds)); }
   void set_utilization(double busy_fraction) {
     endpoint_.set_utilization(busy_fraction);
     scheduler_.set_utilization(busy_fraction);

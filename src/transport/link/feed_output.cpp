@@ -49,8 +49,8 @@ const FeedOutput::Summary& FeedOutput::get_summary(Instant now) {
   return summary_;
 }
 
-DataRate FeedOutput::measure_rate() const {
-  const Epoch* epoch = feed_.find_newest_epoch();
+DataRate measure_feed_rate(const Feed& feed) {
+  const Epoch* epoch = feed.find_newest_epoch();
   if (epoch == nullptr || epoch->get_ring().is_empty()) return {};
   const PacketRing& ring = epoch->get_ring();
   const SequenceRange span = ring.get_span();

@@ -50,8 +50,6 @@ class FeedOutput {
   uint64_t get_batch_count() const { return batch_count_; }
   // The earliest slot of the last batch.
   Instant get_batch_slot() const { return batch_slot_; }
-  // The mean rate of the held packets with their headers, which may be far below the declared one.
-  DataRate measure_rate() const;
   // When advance has to be called again, unless packets arrive before.
   Instant get_deadline() const { return std::min(deadline_, tick_time_); }
 
@@ -91,5 +89,8 @@ class FeedOutput {
   Summary summary_;
   Instant summary_expiry_ = kLongAgo;
 };
+
+// The mean rate of the held packets with their headers, which may be far below the declared one.
+DataRate measure_feed_rate(const Feed& feed);
 
 }  // namespace feedrelay

@@ -118,9 +118,8 @@ FeedOutput* Scheduler::open_output(Instant now, const std::string& name) {
   }
   Feed* feed = provider_.open_feed(now, name);
   if (feed == nullptr) return nullptr;
-  outputs_.push_back({.output = std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop, tick_phase_),
-                      .last_stream_time = now,
-                      .counters = feed->get_counters()});
+  outputs_.push_back(
+      {.output = std::make_unique<FeedOutput>(now, *feed, policy_.is_last_hop, tick_phase_), .last_stream_time = now});
   return outputs_.back().output.get();
 }
 

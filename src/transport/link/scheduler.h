@@ -3,7 +3,9 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <memory>
 #include <queue>
 #include <string>
@@ -39,8 +41,12 @@ class Scheduler {
   Scheduler(FeedProvider& provider, uint64_t seed)
       : provider_(provider), random_(seed), tick_phase_(random_.draw_duration(0s, 1s)) {}
 
-  // The worker also receives the feeds, at kFeedCost.
-  void set_receives_feeds() { feed_cost_ = kFeedCost; }
+  // The worker also receives the feeds that `list_feeds` returns, at kFeedCost. They need not be those that it sends.
+  using FeedLister = std::function<std::vector<const Feed*>()>;
+  void set_input_feeds(FeedLister list_feeds) {
+    feed_cost_ = kFeedCost;
+    list_input_feeds_ = std::move(list_feeds);
+  }
   void set_policy(const LinkPolicy& policy) { policy_ = policy; }
   // A rate that `is_measured` is probed until packets are lost, and their repairs take the rest of the floor.
   void set_uplink_rate(DataRate rate, bool is_measured = false) {
@@ -137,7 +143,6 @@ class Scheduler {
     std::unique_ptr<FeedOutput> output;
     Instant last_stream_time;
     uint64_t announced_version = 0;
-    FeedCounters counters;  // Of the feed, at the last review.
   };
   using Timer = std::pair<Instant, uint64_t>;
   using LinkQueue = absl::btree_map<LinkSender::QueueKey, LinkSender*>;
@@ -202,6 +207,8 @@ class Scheduler {
   // Returns true if `link`, which is not queued, has sent a batch.
   bool give_turn(Instant now, LinkSender& link, size_t max_packets);
   void review_outputs(Instant now);
+  // Returns the rate of the input, without `unserved_feeds`.
+  DataRate measure_input(const absl::flat_hash_set<const Feed*>& unserved_feeds);
   void review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample);
   void sample_loss(const std::vector<LinkSender*>& links);
   void probe_waiting_links(Instant now);
@@ -227,6 +234,8 @@ class Scheduler {
   double fresh_bytes_ = 0;
   double received_bytes_ = 0;
   double feed_cost_ = 0;
+  FeedLister list_input_feeds_;
+  absl::flat_hash_map<const Feed*, double> input_bytes_;  // Cumulative, at the last review.
   LoadMeter meter_;
   Instant lag_time_ = kLongAgo;
   std::optional<Duration> max_input_margin_;

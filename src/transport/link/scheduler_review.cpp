@@ -38,6 +38,7 @@ void Scheduler::review_outputs(Instant now) {
   uplink_sample_.sent_bytes = static_cast<double>(sent_bytes_);
   std::vector<std::string> unused_feeds;
   std::vector<LinkSender*> live_links;
+  absl::flat_hash_set<const Feed*> unserved_feeds;
   LoadMeter::Sample sample;
   for (Output& entry : outputs_) {
     Feed& feed = entry.output->get_feed();
@@ -53,22 +54,33 @@ void Scheduler::review_outputs(Instant now) {
     }
     shed_feed_count_ += is_shed ? 1 : 0;
     uplink_sample_.demand += feed.get_wire_rate() * guaranteed_count;
-    const DataRate rate = entry.output->measure_rate();
-    sample.output_rate += rate * guaranteed_count;
-    if (guaranteed_count > 0) sample.input_rate += rate;
-    received_bytes_ += count_wire_bytes(feed.get_counters()) - count_wire_bytes(entry.counters);
-    entry.counters = feed.get_counters();
+    sample.output_rate += measure_feed_rate(feed) * guaranteed_count;
+    // Unless another worker sends it too.
+    if (guaranteed_count == 0 && feed.demand.stream_count <= entry.output->demand.stream_count)
+      unserved_feeds.insert(&feed);
     tick_period_ = get_edge_tick_period(feed.get_parameters().delay);
     if (now - entry.last_stream_time > kOutputLinger) unused_feeds.push_back(feed.get_name());
     review_demand(now, entry);
     feed.expire(now);
   }
+  sample.input_rate = measure_input(unserved_feeds);
   // A link is listed once per feed.
   std::ranges::sort(live_links, {}, &LinkSender::id_);
   live_links.erase(std::unique(live_links.begin(), live_links.end()), live_links.end());
   review_slack(now, live_links, sample);
   sample_loss(live_links);
   for (const std::string& name : unused_feeds) close_output(now, name);
+}
+
+DataRate Scheduler::measure_input(const absl::flat_hash_set<const Feed*>& unserved_feeds) {
+  DataRate rate;
+  if (!list_input_feeds_) return rate;
+  for (const Feed* feed : list_input_feeds_()) {
+    const double bytes = count_wire_bytes(feed->get_counters());
+    received_bytes_ += bytes - std::exchange(input_bytes_.try_emplace(feed, bytes).first->second, bytes);
+    if (!feed->get_offer().is_shed_here && !unserved_feeds.contains(feed)) rate += measure_feed_rate(*feed);
+  }
+  return rate;
 }
 
 // Serving by deadline gives the links that wait for this worker the same slack. The median is not that of a link which
