@@ -2,11 +2,26 @@
 
 import signal
 import statistics
+import subprocess
 import time
 
 from host_stalls import skip_if_host_stalled_at
 from local_network import read_events, run_feedrelay, wait_until
-from media_tools import DELAY_S, FRAME_RATE, UdpRecorder, decode_frames, find_run, has_keyframe
+from media_tools import (
+    DELAY_S,
+    FFMPEG,
+    FRAME_RATE,
+    UdpRecorder,
+    decode_frames,
+    encode_clip,
+    find_free_port,
+    find_run,
+    get_hash_options,
+    has_keyframe,
+    parse_frame_hashes,
+)
+from test_real_video import run_process
+from test_standby import Venue
 from video_site import VideoSite, encode_clips
 
 DISTANCE_S = 6
@@ -51,6 +66,29 @@ def test_a_follower_keeps_its_distance_through_an_archive_crash(network, tmp_pat
     assert recording_path.read_bytes() in b"".join(site.players["feed-0"].datagrams)
     for path in (events_path, recording_events_path):
         assert [event["event"] for event in read_events(path)] == ["following", "started", "complete"]
+
+
+def test_an_srt_decoder_of_a_follower_plays_through_a_takeover_by_the_standby(network, tmp_path):
+    clip_path = encode_clip(tmp_path / "clip.ts", duration_s=6)
+    with UdpRecorder() as received:
+        venue = Venue(network, received)
+        url = f"srt://127.0.0.1:{find_free_port()}"
+        venue.start_client(
+            "follower", "replay", venue.holder, "--follow", "--from", "now", "--output", f"{url}?mode=listener"
+        )
+        command = [*FFMPEG, "-threads", "1", "-i", url, *get_hash_options(5 * FRAME_RATE), "-"]
+        with run_process(*command, stdout=subprocess.PIPE, text=True) as decoder, UdpRecorder(
+            *venue.ports.values()
+        ) as sent:
+            encoder = [*FFMPEG, "-re", "-i", clip_path, "-c", "copy", "-f", "mpegts"]
+            with run_process(*encoder, f"udp://127.0.0.1:{sent.port}?pkt_size=1316"):
+                wait_until(lambda: received.datagrams, "the feed is on air")
+                network.stop_process("main", signal.SIGKILL)
+                frames = parse_frame_hashes(decoder.communicate(timeout=60)[0])
+    assert frames == decode_frames(clip_path.read_bytes())[: 5 * FRAME_RATE]
+    events = read_events(venue.get_events_path("follower"))
+    assert [event["event"] for event in events] == ["following", "started", "started"]
+    assert events[2]["join"] == "exact"
 
 
 def test_a_follower_takes_no_sequence_range(network):
