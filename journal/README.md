@@ -91,6 +91,8 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Telling everybody of a revocation](revocation.md)
 - [Limits of grants and revocation that remain](rights-limits.md)
 - [Reloading a subscriber's profile](profile-reload.md)
+- [Changing outputs while on air](live-outputs.md)
+- [Following a recording](time-shift.md)
 - [Security review](security-review.md)
 
 ## Operations
