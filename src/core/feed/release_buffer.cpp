@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/prefetch.h"
 #include "core/feed/takeover_overlap.h"
 
 namespace feedrelay {
@@ -29,6 +30,10 @@ constexpr uint64_t kBurstSampleStride = kMaxBurstLead / kWriteTime / 5;
 // No frame is longer than this much of its feed.
 constexpr Duration kMaxFrameDuration = 250ms;
 
+Instant round_up(Instant time, Duration period) {
+  return period > 0s ? time + (period - time.time_since_epoch() % period) % period : time;
+}
+
 // One thread writes the packets one after another. Returns how much earlier it has to start with `first`, so that the
 // end of a very large frame is on time too.
 Duration get_burst_lead(const Epoch& epoch, const PacketHeader& first) {
@@ -54,6 +59,13 @@ Instant ReleaseBuffer::poll(Instant now) {
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
   deadline_ = std::min(deadline, current_ ? signal_.poll(now, epoch, current_->next) : signal_.poll_before_start(now));
   return deadline_;
+}
+
+void ReleaseBuffer::prefetch_packets() const {
+  const Epoch* epoch = find_current_epoch();
+  if (epoch == nullptr) return;
+  epoch->get_ring().prefetch_index(current_->next, last_run_size_ + 8);
+  prefetch_bytes(epoch->get_info().keys.data(), epoch->get_info().keys.size() * sizeof(KeyGeneration));
 }
 
 // Releases what is due, in the current epoch and then in its successors. Returns when to look again.
@@ -203,7 +215,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
                                                                  : slot - lead_;
     if (sequence != current_->next && hole_deadline > now) return hole_deadline;
     const Duration burst_lead = early_release_ ? 0s : get_burst_lead(epoch, first.get_header());
-    if (slot > now + lookahead_ + burst_lead) return slot - lead_ - burst_lead;
+    if (slot > now + lookahead_ + burst_lead) return round_up(slot - lead_ - burst_lead, alignment_);
     if (is_host_late(epoch, &first)) {
       report_late_packets(now, epoch, sequence);
       sequence = ring.find_held(current_->next);

@@ -14,13 +14,15 @@ namespace feedrelay {
 class ReleaseBuffer {
  public:
   // Starts at the first keyframe that feed.demand covers. Aims at `lead` before each slot, and releases the packets
-  // of the following `granularity` with it. `early_release` replaces `lead`.
+  // of the following `granularity` with it. `early_release` replaces `lead`. With `is_aligned`, it instead waits for
+  // the next multiple of `granularity`, and aims early enough that three quarters of that wait precede the slot.
   ReleaseBuffer(Feed& feed, ReleaseListener& listener, Duration lead, Duration granularity,
-                std::optional<EarlyRelease> early_release = {})
+                std::optional<EarlyRelease> early_release = {}, bool is_aligned = false)
       : feed_(feed),
         listener_(listener),
-        lead_(early_release ? early_release->lead : lead),
-        lookahead_(lead_ + granularity),
+        alignment_(is_aligned ? granularity : 0s),
+        lead_(early_release ? early_release->lead : std::max(lead, alignment_ * 3 / 4)),
+        lookahead_(lead_ + granularity - alignment_),
         early_release_(early_release),
         signal_(feed, listener, lookahead_, early_release ? early_release->lead : 0s) {
     feed.keeps_late_cut_packets = true;
@@ -28,6 +30,9 @@ class ReleaseBuffer {
 
   // Returns the next deadline.
   Instant poll(Instant now);
+
+  // Starts to load what the next poll reads of the feed into the CPU cache.
+  void prefetch_packets() const;
 
   bool has_signal() const { return current_ && signal_.has_signal(); }
 
@@ -65,6 +70,7 @@ class ReleaseBuffer {
 
   Feed& feed_;
   ReleaseListener& listener_;
+  Duration alignment_;
   Duration lead_;
   Duration lookahead_;
   std::optional<EarlyRelease> early_release_;

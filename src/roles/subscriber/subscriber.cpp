@@ -73,7 +73,8 @@ class Subscriber::State final : public SubscriberHost {
         feed_(options.feed, kDefaultParameters),
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
-        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity, options.early_release),
+        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity, options.early_release,
+                        options.aligns_releases),
         scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
         selector_(options.pinned_edge
@@ -110,6 +111,8 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   const Feed& get_feed() const { return feed_; }
+  Instant get_review_time() const { return review_time_; }
+  void prefetch_packets() const { release_buffer_.prefetch_packets(); }
 
   void set_rank(size_t rank) {
     if (site_) site_->set_rank(rank);
@@ -639,6 +642,8 @@ void Subscriber::prefetch_state() const { prefetch_object(*state_); }
 void Subscriber::prefetch_epochs() const {
   for (const auto& epoch : state_->get_feed().get_epochs()) prefetch_object(*epoch);
 }
+void Subscriber::prefetch_packets() const { state_->prefetch_packets(); }
+Instant Subscriber::get_review_time() const { return state_->get_review_time(); }
 NodeStatus Subscriber::get_status(Instant now) const { return state_->get_status(now); }
 
 }  // namespace feedrelay

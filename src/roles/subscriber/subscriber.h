@@ -36,6 +36,8 @@ struct SubscriberOptions {
   std::optional<NodeContact> pinned_edge;
   // Set if the listener's receiver holds the packets until their slots.
   std::optional<EarlyRelease> early_release;
+  // Releases only at multiples of `release_granularity`, so that the subscribers of one thread share their wake-ups.
+  bool aligns_releases = false;
 };
 
 // Callbacks run inside receive and poll. They must not destroy the subscriber.
@@ -64,9 +66,12 @@ class Subscriber final : public Node {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;
-  // Two stages of loading what poll reads into the CPU cache, for a host of many subscribers.
+  // For a host of many subscribers: three stages of loading what a release reads into the CPU cache, and the time from
+  // which poll also reads the rest of the state.
   void prefetch_state() const;
   void prefetch_epochs() const;
+  void prefetch_packets() const;
+  Instant get_review_time() const;
   NodeStatus get_status(Instant now) const;
 
  private:

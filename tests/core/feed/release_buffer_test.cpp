@@ -96,6 +96,14 @@ TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
   EXPECT_EQ(log, (Log{"1010 packet 1", "1020 packet 2", "1030 packet 3"}));
 }
 
+TEST_F(ReleaseBufferTest, AlignedReleasesAreAtMultiplesOfTheGranularityAroundTheirSlots) {
+  ReleaseBuffer aligned(feed, *this, 0s, 8ms, {}, true);
+  for (Sequence sequence = 0; sequence < 7; ++sequence) receive(sequence, 22ms + sequence * 3ms, sequence == 0);
+  while (now < Instant{1100ms}) now = aligned.poll(now);
+  EXPECT_EQ(log, (Log{"1016 packet 0", "1024 packet 1", "1024 packet 2", "1032 packet 3", "1032 packet 4",
+                      "1032 packet 5", "1040 packet 6"}));
+}
+
 // A keyframe has 5,700 packets at 1 Gbit/s.
 TEST_F(ReleaseBufferTest, ReleasesAKeyframeOfAGigabitFeedEarlyEnoughToWriteItWithinItsSlot) {
   constexpr Sequence kFramePackets = 5700;
