@@ -5,7 +5,7 @@ foreach(directory
     platform
     control/routing control/admission control/membership
     roles archive media
-    operations/admin operations/records operations/monitoring
+    operations/admin operations/grants operations/records operations/monitoring
     app/daemon app/cli)
   add_subdirectory(${directory})
 endforeach()

@@ -26,6 +26,7 @@ class World {
 
   // A node, a publisher or a subscriber, with its CPU.
   Machine& add_machine(Host host, std::string name, ClockError clock = {});
+  const Authority& get_authority() const { return authority_; }
   // Issued once for each name.
   const Credentials& get_credentials(const Identity& identity);
   Environment make_environment(Machine& machine, Socket& socket, const Identity& identity);

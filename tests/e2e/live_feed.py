@@ -3,6 +3,7 @@
 import itertools
 import socket
 import threading
+import time
 
 from host_stalls import assert_no_gap
 from local_network import read_events, wait_until
@@ -57,6 +58,7 @@ class LiveFeed(Subscription):
         self.suffix = suffix
         self.input_port = input_port
         self.is_silent = False
+        self.send_times = []  # By packet number.
         self.stop_event = threading.Event()
 
     def start(self):
@@ -75,4 +77,5 @@ class LiveFeed(Subscription):
             numbers = itertools.count()
             while not self.stop_event.wait(PACKET_INTERVAL_S):
                 if not self.is_silent:
+                    self.send_times.append(time.time())
                     sender.sendto(b"%0*d" % (PACKET_BYTES, next(numbers)), (self.network.host, self.input_port))

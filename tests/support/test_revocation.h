@@ -11,6 +11,16 @@ inline Revocation sign_revocation(Revocation entry, const Authority& authority =
   return entry;
 }
 
+inline Revocation sign_amendment_entry(const std::string& serial, const Rights& rights, uint64_t version,
+                                       const Authority& authority = get_test_authority()) {
+  return sign_revocation({.serial = serial,
+                          .state = CertificateState::kResumed,
+                          .version = version,
+                          .name = "holder-" + serial.substr(12),
+                          .amendment = encode_rights(rights).value()},
+                         authority);
+}
+
 inline std::vector<Revocation> sign_revocations(size_t count) {
   std::vector<Revocation> entries(count);
   for (size_t index = 0; index < count; ++index)

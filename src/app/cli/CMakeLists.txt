@@ -13,6 +13,7 @@ target_link_libraries(feedrelay PRIVATE
   feedrelay_archive_deletion
   feedrelay_archive_save
   feedrelay_daemon
+  feedrelay_grants
   feedrelay_media_endpoints
   feedrelay_roles_operator
   feedrelay_roles_publisher

@@ -6,9 +6,11 @@
 #include <map>
 
 #include "app/cli/command.h"
+#include "app/cli/operator_output.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/grant_record.h"
+#include "operations/admin/toml_json.h"
 
 namespace feedrelay {
 namespace {
@@ -17,13 +19,14 @@ struct CheckOptions {
   std::string config_path;
   std::optional<std::string> node_name;
   std::optional<std::string> profile_path;
+  bool is_json = false;
 };
 
-std::string describe_credentials(const Credentials& credentials) {
-  const Identity& identity = credentials.get_identity();
+std::string describe_credentials(const Credentials& credentials, bool is_json) {
+  const Identity identity = AmendedIdentity(credentials).get();
   if (!identity.is_node && identity.grant.region.empty() && identity.grant.venue.empty())
     spdlog::warn("the grant of {} is valid in every region and venue", identity.name);
-  return describe_identity(identity);
+  return is_json ? format_json(describe_identity_as_json(identity)) : describe_identity(identity);
 }
 
 // Any two archives may hold a packet's two copies, and a host cannot see what its virtual disk or file server shares.
@@ -54,23 +57,24 @@ void warn_of_outputs_without_grant(const NetworkConfig& config) {
 
 Result<std::string> describe_file(const CheckOptions& options) {
   if (options.profile_path) {
-    return load_profile(*options.profile_path)
-        .and_then([](const Profile& profile) { return Credentials::load(profile.credentials); })
-        .map(describe_credentials);
+    return load_profile(*options.profile_path).map([&](const Profile& profile) {
+      return describe_credentials(open_client_credentials(profile, *options.profile_path), options.is_json);
+    });
   }
   const Result<NetworkConfig> config = load_network_config(options.config_path);
   if (!config) return tl::unexpected(config.error());
   if (!options.node_name) {
     warn_of_adjacent_archives(*config);
     warn_of_outputs_without_grant(*config);
-    return format_network_config(*config);
+    const std::string text = format_network_config(*config);
+    return options.is_json ? format_json(nlohmann::json::parse(convert_toml_to_json(text))) : text;
   }
   if (config->find_node(*options.node_name) == nullptr) {
     return make_error("{} has no node named \"{}\"", options.config_path, *options.node_name);
   }
   return load_node_credentials(options.config_path, *options.node_name).and_then([&](const Credentials& credentials) {
     return add_configured_revocations(credentials, *config, options.config_path).map([&] {
-      return describe_credentials(credentials);
+      return describe_credentials(credentials, options.is_json);
     });
   });
 }
@@ -91,6 +95,7 @@ CommandAction define_command(CLI::App& command) {
   file->add_option("--profile", options->profile_path, "A client profile; prints its grant");
   command.add_option("--node", options->node_name, "Also check this node's key, and print its identity instead")
       ->needs(config);
+  add_json_flag(command, options->is_json);
   return [options] { return run_check(*options); };
 }
 

@@ -3,6 +3,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/deletion_setup.h"
+#include "app/cli/operator_output.h"
 #include "app/cli/option_checks.h"
 #include "app/cli/selection_options.h"
 #include "platform/clock.h"
@@ -18,6 +19,7 @@ struct DeleteArguments {
   bool resumes = false;
   bool releases = false;
   bool is_confirmed = false;
+  bool is_json = false;
 };
 
 Result<Selection> read_selection(const DeleteArguments& arguments) {
@@ -66,6 +68,18 @@ void print_resolution(const DeleteArguments& arguments, const DeletionResult& re
   }
 }
 
+nlohmann::json describe_result_as_json(const DeleteArguments& arguments, const DeletionResult& result) {
+  nlohmann::json document{{"dry_run", !arguments.is_confirmed},
+                          {"epochs", describe_epochs_as_json(result.epochs)},
+                          {"released_epochs", describe_epochs_as_json(result.released_epochs)},
+                          {"ended_epoch", nullptr},
+                          {"kept_epochs", result.kept_epoch_warnings},
+                          {"open_problems", result.open_problems}};
+  if (const std::optional<StreamPosition>& end = result.epoch_end)
+    document["ended_epoch"] = {{"epoch", static_cast<uint64_t>(end->epoch)}, {"end_sequence", end->end}};
+  return document;
+}
+
 ExitStatus run_delete(const DeleteArguments& arguments) {
   const Result<Selection> selection = read_selection(arguments);
   if (!selection) return report_failure(ExitStatus::kBadUsage, selection.error());
@@ -79,7 +93,11 @@ ExitStatus run_delete(const DeleteArguments& arguments) {
                                      : arguments.releases ? DeletionAction::kRelease
                                                           : DeletionAction::kErase});
   if (!result) return report_failure(ExitStatus::kFailure, result.error());
-  arguments.resumes || arguments.releases ? print_resolution(arguments, *result) : print_erasure(arguments, *result);
+  if (arguments.is_json) {
+    print_json(describe_result_as_json(arguments, *result));
+  } else {
+    arguments.resumes || arguments.releases ? print_resolution(arguments, *result) : print_erasure(arguments, *result);
+  }
   return arguments.is_confirmed && !result->open_problems.empty() ? ExitStatus::kIncompleteReplay
                                                                   : ExitStatus::kSuccess;
 }
@@ -96,6 +114,7 @@ CommandAction define_command(CLI::App& command) {
                    "Erase the packets that have arrived after the deletion of their times");
   command.add_flag("--release", arguments->releases, "Serve such packets instead, also those that arrive in future");
   command.add_flag("--yes", arguments->is_confirmed, "Delete; without it, only show what is selected");
+  add_json_flag(command, arguments->is_json);
   return [arguments] { return run_delete(*arguments); };
 }
 

@@ -1,6 +1,7 @@
 #include "app/cli/entry_distribution.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include "operations/admin/revocation_file.h"
@@ -9,6 +10,17 @@
 #include "platform/udp_network.h"
 
 namespace feedrelay {
+namespace {
+
+using Outcome = RevocationClient::Outcome;
+
+std::vector<std::string> list_silent_nodes(NodeOutcomes& outcomes) {
+  std::vector<std::string> names = outcomes[Outcome::kUnreachable];
+  std::ranges::copy(outcomes[Outcome::kUnconfirmed], std::back_inserter(names));
+  return names;
+}
+
+}  // namespace
 
 FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
   std::error_code error;
@@ -17,27 +29,75 @@ FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
   return directory;
 }
 
-Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries) {
-  const FileDescriptor lock = lock_config_directory(config_path);
-  return read_text_file(config_path).and_then([&](const std::string& text) {
-    return replace_text_file(config_path, text + format_signed_revocations(entries));
+Result<> store_entries(const std::string& config_path, std::span<const Revocation> entries) {
+  return read_text_file(config_path).and_then([&](const std::string& text) -> Result<> {
+    const std::string merged = merge_signed_revocations(text, entries);
+    if (merged.size() > kMaxTextFileBytes)
+      return make_error("{} would exceed {} bytes", config_path, kMaxTextFileBytes);
+    return replace_text_file(config_path, merged);
   });
 }
 
-Result<> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
-                      const std::vector<std::string>& subjects,
-                      const std::function<void(const RevocationClient& client)>& on_finished) {
+Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries) {
+  const FileDescriptor lock = lock_config_directory(config_path);
+  return store_entries(config_path, entries);
+}
+
+std::vector<NodeConfig> select_gateways(std::span<const NodeConfig> nodes) {
+  std::vector<NodeConfig> gateways;
+  std::ranges::copy_if(nodes, std::back_inserter(gateways),
+                       [](const NodeConfig& node) { return node.role == Role::kGateway; });
+  return gateways;
+}
+
+Result<NodeOutcomes> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
+                                  const std::vector<std::string>& subjects,
+                                  std::optional<RevocationClient::AmendmentBatch> batch) {
   std::vector<NodeContact> contacts;
   contacts.reserve(nodes.size());
   for (const NodeConfig& node : nodes)
     contacts.push_back({node.name, node.role == Role::kArchive ? node.bulk_addresses : node.addresses});
   return UdpNetwork::open_client().map([&](const std::unique_ptr<UdpNetwork>& network) {
     EventLoop loop;
-    RevocationClient client(create_host_environment(*network, credentials), contacts, subjects);
+    RevocationClient client(create_host_environment(*network, credentials), contacts, subjects, batch);
     const HostedNode hosted(loop, *network, client);
     while (!client.is_finished()) loop.run_once();
-    on_finished(client);
+    NodeOutcomes outcomes;
+    for (const Outcome outcome : {Outcome::kUnreachable, Outcome::kUnconfirmed, Outcome::kRevokedNode,
+                                  Outcome::kNotStored, Outcome::kOverridden, Outcome::kConfirmed})
+      outcomes[outcome] = client.list_nodes(outcome);
+    return outcomes;
   });
+}
+
+ExitStatus report_outcomes(NodeOutcomes outcomes, std::string_view success_text) {
+  const std::vector<std::string>& unstored_names = outcomes[Outcome::kNotStored];
+  if (!unstored_names.empty()) {
+    spdlog::warn("not confirmed by {}: each has the change in force, but cannot store it; see its log",
+                 fmt::join(unstored_names, ", "));
+  }
+  if (outcomes[Outcome::kConfirmed].empty()) {
+    const bool has_answer = std::ranges::any_of(
+        outcomes, [](const auto& entry) { return entry.first != Outcome::kUnreachable && !entry.second.empty(); });
+    // Without any answer the network may be stopped, and then network.toml is all that there is to change.
+    spdlog::log(has_answer ? spdlog::level::err : spdlog::level::warn,
+                "no node has confirmed, so only network.toml is sure to have the change; repeat this command, or copy "
+                "the file to a node that is not revoked and reload it");
+    return has_answer ? ExitStatus::kFailure : ExitStatus::kSuccess;
+  }
+  if (const std::vector<std::string> names = list_silent_nodes(outcomes); !names.empty()) {
+    spdlog::warn("not confirmed by {}; each is told when it reaches another node", fmt::join(names, ", "));
+  } else if (unstored_names.empty() && !success_text.empty()) {
+    fmt::print("{}\n", success_text);
+  }
+  return ExitStatus::kSuccess;
+}
+
+nlohmann::json describe_outcomes_as_json(NodeOutcomes outcomes) {
+  return {{"nodes",
+           {{"confirmed", outcomes[Outcome::kConfirmed]},
+            {"unconfirmed", list_silent_nodes(outcomes)},
+            {"not_stored", outcomes[Outcome::kNotStored]}}}};
 }
 
 }  // namespace feedrelay

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
 #include <span>
 
+#include "app/cli/command.h"
 #include "core/config/network_config.h"
 #include "platform/file_descriptor.h"
 #include "roles/operator/revocation_client.h"
@@ -14,11 +16,24 @@ namespace feedrelay {
 // Waits for other commands, which would otherwise overwrite this one's change. The lock is on the directory, because
 // the file is replaced. A file system without such locks does not prevent the change.
 FileDescriptor lock_config_directory(const std::filesystem::path& config_path);
+// The caller holds that lock.
+Result<> store_entries(const std::string& config_path, std::span<const Revocation> entries);
+// The same with the lock taken meanwhile.
 Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries);
 
-// Sends the entries of `credentials` to `nodes`, and calls `on_finished` once each node has an outcome for `subjects`.
-Result<> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
-                      const std::vector<std::string>& subjects,
-                      const std::function<void(const RevocationClient& client)>& on_finished);
+inline constexpr std::string_view kConfirmationText = "every node has confirmed";
+
+// The nodes' names.
+using NodeOutcomes = std::map<RevocationClient::Outcome, std::vector<std::string>>;
+
+std::vector<NodeConfig> select_gateways(std::span<const NodeConfig> nodes);
+// Sends the entries of `credentials` to `nodes`, and returns once each node has an outcome for `subjects` and `batch`.
+Result<NodeOutcomes> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
+                                  const std::vector<std::string>& subjects,
+                                  std::optional<RevocationClient::AmendmentBatch> batch = {});
+// Logs the nodes that have not confirmed. If all have, it prints `success_text` unless that is empty.
+ExitStatus report_outcomes(NodeOutcomes outcomes, std::string_view success_text);
+// An object with the key `nodes`.
+nlohmann::json describe_outcomes_as_json(NodeOutcomes outcomes);
 
 }  // namespace feedrelay

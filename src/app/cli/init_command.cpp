@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "app/cli/command.h"
+#include "app/cli/operator_output.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
@@ -19,7 +20,8 @@ constexpr std::string_view kInitialNetwork =
 // Revocation, not expiry, retires a node: a network must not stop on a date that nobody remembers.
 constexpr Duration kNodeCertificateLifetime = std::chrono::years(100);
 
-Result<Authority> load_or_create_authority(const std::filesystem::path& config_path) {
+Result<Authority> load_or_create_authority(const std::filesystem::path& config_path,
+                                           std::vector<std::string>& created_paths) {
   const std::filesystem::path path = get_authority_path(config_path);
   if (exists(path)) return load_authority(config_path);
   const std::filesystem::path key_directory = get_node_key_path(config_path, "").parent_path();
@@ -29,13 +31,13 @@ Result<Authority> load_or_create_authority(const std::filesystem::path& config_p
   }
   Authority authority = Authority::generate();
   return save_authority(config_path, authority).map([&] {
-    fmt::print("created {}\n", path.string());
+    created_paths.push_back(path);
     return authority;
   });
 }
 
 Result<> issue_missing_keys(const std::filesystem::path& config_path, const NetworkConfig& config,
-                            const Authority& authority) {
+                            const Authority& authority, std::vector<std::string>& created_paths) {
   const WallTime now = std::chrono::system_clock::now();
   const CertificateStates states(config);
   for (const NodeConfig& node : config.nodes) {
@@ -47,26 +49,37 @@ Result<> issue_missing_keys(const std::filesystem::path& config_path, const Netw
     Result<> saved = save_recorded_key(config_path, Credentials::load(pem).value().get_identity(), path,
                                        [&] { return save_node_credentials(config_path, node.name, pem); });
     if (!saved) return saved;
-    fmt::print("created {}\n", path.string());
+    created_paths.push_back(path);
   }
   return {};
 }
 
-ExitStatus run_init(const std::filesystem::path& directory) {
+ExitStatus create_missing_files(const std::filesystem::path& directory, std::vector<std::string>& created_paths) {
   const std::filesystem::path config_path = directory / "network.toml";
   const Result<> prepared = create_directory_tree(directory);
   if (!prepared) return report_failure(ExitStatus::kBadUsage, prepared.error());
   if (!exists(config_path)) {
     const Result<> created = create_text_file(config_path, kInitialNetwork);
     if (!created) return report_failure(ExitStatus::kFailure, created.error());
-    fmt::print("created {}\n", config_path.string());
+    created_paths.push_back(config_path);
   }
   const Result<NetworkConfig> config = load_network_config(config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
-  const Result<Authority> authority = load_or_create_authority(config_path);
+  const Result<Authority> authority = load_or_create_authority(config_path, created_paths);
   if (!authority) return report_failure(ExitStatus::kBadUsage, authority.error());
-  const Result<> issued = issue_missing_keys(config_path, *config, *authority);
+  const Result<> issued = issue_missing_keys(config_path, *config, *authority, created_paths);
   return issued ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, issued.error());
+}
+
+ExitStatus run_init(const std::filesystem::path& directory, bool is_json) {
+  std::vector<std::string> created_paths;
+  const ExitStatus status = create_missing_files(directory, created_paths);
+  if (is_json) {
+    print_json({{"created", created_paths}});
+  } else {
+    for (const std::string& path : created_paths) fmt::print("created {}\n", path);
+  }
+  return status;
 }
 
 CommandAction define_command(CLI::App& command) {
@@ -75,7 +88,9 @@ CommandAction define_command(CLI::App& command) {
   command.footer(
       "Creates network.toml (an example for one host), authority.toml and keys/NAME.toml for each node, unless they\n"
       "exist. It never changes a file. Run it again after adding nodes to network.toml.");
-  return [directory] { return run_init(*directory); };
+  auto is_json = std::make_shared<bool>();
+  add_json_flag(command, *is_json);
+  return [directory, is_json] { return run_init(*directory, *is_json); };
 }
 
 const CommandRegistration kRegistration("init", "Create a network's configuration, authority and node keys",

@@ -21,9 +21,9 @@ Result<ProfileUpdate> ProfileReloader::reload_profile(const std::vector<std::str
     FEEDRELAY_CHECK(credentials_.get_revocations().add_entries(profile->revocations));
     return ProfileUpdate{profile->gateways};
   }
-  if (const Result<> checked = check_certificate(identity, feeds, now); !checked)
-    return tl::unexpected(checked.error().add_context(path_.string()));
   const Credentials credentials = open_client_credentials(*profile, path_);
+  if (const Result<> checked = check_certificate(AmendedIdentity(credentials).get(), feeds, now); !checked)
+    return tl::unexpected(checked.error().add_context(path_.string()));
   FEEDRELAY_CHECK(credentials.get_revocations().add_entries(credentials_.get_revocations().get_snapshot().entries));
   const std::lock_guard lock(mutex_);
   credentials_ = credentials;

@@ -9,6 +9,7 @@
 
 #include "core/config/network_config.h"
 #include "core/security/credentials.h"
+#include "core/security/rights.h"
 
 namespace feedrelay {
 
@@ -27,7 +28,7 @@ class ProfileReloader {
   Result<ProfileUpdate> reload_profile(const std::vector<std::string>& feeds, WallTime now);
   // Callable from any thread.
   Credentials get_credentials() const;
-  Identity get_identity() const { return get_credentials().get_identity(); }
+  Identity get_identity() const { return AmendedIdentity(get_credentials()).get(); }
 
  private:
   Result<> check_certificate(const Identity& identity, const std::vector<std::string>& feeds, WallTime now) const;

@@ -4,6 +4,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/deletion_setup.h"
+#include "app/cli/operator_output.h"
 #include "app/cli/option_checks.h"
 #include "platform/clock.h"
 
@@ -17,6 +18,7 @@ struct PruneArguments {
   double keep_days = 0;
   std::vector<std::string> feed_patterns{"*"};
   bool is_confirmed = false;
+  bool is_json = false;
 };
 
 // Adds what it selects to `epochs`. A feed that fails does not keep the others from being deleted.
@@ -56,7 +58,9 @@ ExitStatus run_prune(const PruneArguments& arguments) {
   }
   std::erase_if(feeds, is_excluded);
   const ExitStatus status = delete_feeds(*setup, options, feeds, epochs);
-  if (!epochs.empty()) {
+  if (arguments.is_json) {
+    print_json({{"dry_run", !arguments.is_confirmed}, {"epochs", describe_epochs_as_json(epochs)}});
+  } else if (!epochs.empty()) {
     print_deletion(epochs, arguments.is_confirmed);
   } else if (status == ExitStatus::kSuccess) {
     fmt::print("nothing is older than {} days\n", arguments.keep_days);
@@ -77,6 +81,7 @@ CommandAction define_command(CLI::App& command) {
       ->type_name("PATTERN")
       ->delimiter(',');
   command.add_flag("--yes", arguments->is_confirmed, "Delete; without it, only show what is selected");
+  add_json_flag(command, arguments->is_json);
   return [arguments] { return run_prune(*arguments); };
 }
 

@@ -196,6 +196,10 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("--format", arguments->format, "csv has one row for each rights-holder and feed")
       ->check(CLI::IsMember({"text", "csv", "json"}))
       ->capture_default_str();
+  command
+      .add_flag_callback(
+          "--json", [arguments] { arguments->format = "json"; }, "The same as --format json")
+      ->excludes("--format");
   command.footer(
       "Asks the admin addresses of all archives and gateways. They are on loopback by default, so run this on an\n"
       "archive's host. The exit status is 1 unless the totals are known to be complete for the whole period.");

@@ -7,6 +7,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/entry_distribution.h"
+#include "app/cli/operator_output.h"
 #include "core/security/revocation_list.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
@@ -28,6 +29,7 @@ struct RevokeOptions {
   std::string config_path;
   std::string target;
   bool allows_unrecorded = false;
+  bool is_json = false;
 };
 
 struct Revision {
@@ -124,38 +126,26 @@ std::vector<Revocation> find_conflicting_entries(const Revision& revision, Certi
   return entries;
 }
 
-ExitStatus report_outcomes(const Revision& revision, CertificateState state, const RevocationClient& client) {
-  if (const std::vector<std::string> names = client.list_nodes(Outcome::kOverridden); !names.empty()) {
+ExitStatus report_revision(const RevokeOptions& options, const Revision& revision, NodeOutcomes outcomes) {
+  if (const std::vector<std::string>& names = outcomes[Outcome::kOverridden]; !names.empty()) {
     spdlog::error("the grant stays revoked at {}, whose network.toml has an unsigned revocation of it",
                   fmt::join(names, ", "));
     return ExitStatus::kFailure;
   }
-  for (const Identity& certificate : revision.target.certificates)
-    fmt::print("{} {}\n", get_state_name(state), certificate.serial);
-  if (revision.target.certificates.empty()) fmt::print("{} {}\n", get_state_name(state), revision.target.name);
-
-  const std::vector<std::string> unstored_names = client.list_nodes(Outcome::kNotStored);
-  if (!unstored_names.empty()) {
-    spdlog::warn("not confirmed by {}: each has the change in force, but cannot store it; see its log",
-                 fmt::join(unstored_names, ", "));
+  const std::string_view state = get_state_name(options.state);
+  std::vector<std::string> serials;
+  for (const Identity& certificate : revision.target.certificates) serials.push_back(certificate.serial);
+  if (options.is_json) {
+    nlohmann::json document = describe_outcomes_as_json(outcomes);
+    document.update({{"target", options.target}, {"state", state}, {"serials", serials}});
+    print_json(document);
+    return report_outcomes(std::move(outcomes), "");
   }
-  std::vector<std::string> silent_names = client.list_nodes(Outcome::kUnreachable);
-  const bool has_answer = silent_names.size() < revision.config.nodes.size();
-  std::ranges::copy(client.list_nodes(Outcome::kUnconfirmed), std::back_inserter(silent_names));
-  if (client.list_nodes(Outcome::kConfirmed).empty()) {
-    // Without any answer the network may be stopped, and then network.toml is all that there is to change.
-    spdlog::log(has_answer ? spdlog::level::err : spdlog::level::warn,
-                "no node has confirmed, so only network.toml is sure to have the change; repeat this command, or copy "
-                "the file to a node that is not revoked and reload it");
-    return has_answer ? ExitStatus::kFailure : ExitStatus::kSuccess;
-  }
-  if (!silent_names.empty()) {
-    spdlog::warn("not confirmed by {}; each is told when it reaches another node", fmt::join(silent_names, ", "));
-  } else if (unstored_names.empty()) {
-    fmt::print("{}\n", revision.has_tokens ? "every listed node has confirmed; gateways tell the joined edges"
-                                           : "every node has confirmed");
-  }
-  return ExitStatus::kSuccess;
+  for (const std::string& serial : serials) fmt::print("{} {}\n", state, serial);
+  if (serials.empty()) fmt::print("{} {}\n", state, revision.target.name);
+  return report_outcomes(std::move(outcomes), revision.has_tokens
+                                                  ? "every listed node has confirmed; gateways tell the joined edges"
+                                                  : kConfirmationText);
 }
 
 ExitStatus run_revoke(const RevokeOptions& options) {
@@ -167,16 +157,11 @@ ExitStatus run_revoke(const RevokeOptions& options) {
     if (!replaced) return report_failure(ExitStatus::kFailure, replaced.error());
     lock = {};
 
-    std::vector<Revocation> conflicting_entries;
-    ExitStatus status{};
-    const Result<> sent = send_entries(revision->credentials, revision->config.nodes, revision->subjects,
-                                       [&](const RevocationClient& client) {
-                                         conflicting_entries = find_conflicting_entries(*revision, options.state);
-                                         if (conflicting_entries.empty())
-                                           status = report_outcomes(*revision, options.state, client);
-                                       });
-    if (!sent) return report_failure(ExitStatus::kFailure, sent.error());
-    if (conflicting_entries.empty()) return status;
+    const Result<NodeOutcomes> outcomes =
+        send_entries(revision->credentials, revision->config.nodes, revision->subjects);
+    if (!outcomes) return report_failure(ExitStatus::kFailure, outcomes.error());
+    const std::vector<Revocation> conflicting_entries = find_conflicting_entries(*revision, options.state);
+    if (conflicting_entries.empty()) return report_revision(options, *revision, *outcomes);
     spdlog::info("the nodes have newer entries of \"{}\", which are added to {}", options.target, options.config_path);
     const Result<> appended = append_entries(options.config_path, conflicting_entries);
     if (!appended) return report_failure(ExitStatus::kFailure, appended.error());
@@ -194,6 +179,7 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("NAME", options->target, "A name, for all of its certificates, or one serial")->required();
   if (State == CertificateState::kRevoked)
     command.add_flag("--force", options->allows_unrecorded, "Accept a name or serial that grants/ does not list");
+  add_json_flag(command, options->is_json);
   command.footer(
       "Takes effect at once: the command tells the nodes that it can reach, and they tell the others and the clients.\n"
       "`feedrelay grants` lists the names and serials.");

@@ -16,24 +16,28 @@ namespace {
 
 constexpr size_t kEdgeCount = 2;
 
-struct PreparedGrant {
-  std::vector<NodeConfig> nodes;  // Its edges, followed by their gateways, which tell an edge that is down now.
-  std::string urls;
-  Revocation entry;
-  Credentials operator_credentials;
-};
+void warn_of_unconfirmed_edges(const PreparedSrtGrant& grant, const std::vector<std::string>& confirmed_names) {
+  if (confirmed_names.empty()) {
+    return spdlog::warn(
+        "no node has confirmed, so only network.toml has the SRT grant; it works once a node starts or reloads with "
+        "this file");
+  }
+  for (const NodeConfig& node : grant.nodes) {
+    if (node.role == Role::kEdge && std::ranges::count(confirmed_names, node.name) == 0)
+      spdlog::warn("not confirmed by {}; it is told when it reaches a gateway", node.name);
+  }
+}
+
+}  // namespace
 
 // By rendezvous hashing of the holder's name, so that a renewal keeps its addresses.
-Result<PreparedGrant> prepare_grant(const std::string& config_path, const Credentials& holder) {
-  const Result<NetworkConfig> config = load_network_config(config_path);
-  if (!config) return tl::unexpected(config.error());
-  const Result<Authority> authority = load_authority(config_path);
-  if (!authority) return tl::unexpected(authority.error());
+Result<PreparedSrtGrant> prepare_srt_grant(const std::string& config_path, const NetworkConfig& config,
+                                           const Authority& authority, const Credentials& holder) {
   const Identity& identity = holder.get_identity();
   if (identity.name.find("FEED") != std::string::npos)
     return make_error("--name \"{}\" contains FEED, which is the placeholder in SRT URLs", identity.name);
-  PreparedGrant grant;
-  std::ranges::copy_if(config->nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
+  PreparedSrtGrant grant;
+  std::ranges::copy_if(config.nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
     return node.srt_address && node.region == identity.grant.region && !node.is_draining;
   });
   if (grant.nodes.empty())
@@ -54,49 +58,35 @@ Result<PreparedGrant> prepare_grant(const std::string& config_path, const Creden
   }
   if (edge_keys.size() < kEdgeCount)
     spdlog::warn("there is no backup URL, because only one edge in region \"{}\" serves SRT", identity.grant.region);
-  std::ranges::copy_if(config->nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
+  std::ranges::copy_if(config.nodes, std::back_inserter(grant.nodes), [&](const NodeConfig& node) {
     return node.role == Role::kGateway && node.region == identity.grant.region;
   });
-  grant.operator_credentials = issue_operator_credentials(*authority, std::chrono::system_clock::now());
-  return add_configured_revocations(grant.operator_credentials, *config, config_path)
-      .and_then([&] { return seal_srt_grant(*authority, holder, edge_keys); })
-      .map([&](const Revocation& entry) {
-        grant.entry = entry;
-        FEEDRELAY_CHECK(grant.operator_credentials.get_revocations().add_entries({&entry, 1}));
-        return grant;
-      });
+  return seal_srt_grant(authority, holder, edge_keys).map([&](const Revocation& entry) {
+    grant.entry = entry;
+    return grant;
+  });
 }
 
-void report_outcomes(const PreparedGrant& grant, const RevocationClient& client) {
-  const std::vector<std::string> confirmed_names = client.list_nodes(RevocationClient::Outcome::kConfirmed);
-  if (confirmed_names.empty()) {
-    return spdlog::warn(
-        "no node has confirmed, so only network.toml has the SRT grant; it works once a node starts or reloads with "
-        "this file");
-  }
-  for (const NodeConfig& node : grant.nodes) {
-    if (node.role == Role::kEdge && std::ranges::count(confirmed_names, node.name) == 0)
-      spdlog::warn("not confirmed by {}; it is told when it reaches a gateway", node.name);
-  }
-}
-
-}  // namespace
-
-ExitStatus issue_srt_grant(const std::string& config_path, const Credentials& holder, const std::string& output_path) {
-  const Result<PreparedGrant> grant = prepare_grant(config_path, holder);
+ExitStatus issue_srt_grant(const std::string& config_path, const NetworkConfig& config, const Authority& authority,
+                           const Credentials& holder, const std::string& output_path) {
+  const Credentials credentials = issue_operator_credentials(authority, std::chrono::system_clock::now());
+  const Result<PreparedSrtGrant> grant = add_configured_revocations(credentials, config, config_path).and_then([&] {
+    return prepare_srt_grant(config_path, config, authority, holder);
+  });
   if (!grant) return report_failure(ExitStatus::kBadUsage, grant.error());
+  FEEDRELAY_CHECK(credentials.get_revocations().add_entries({&grant->entry, 1}));
   // No URL exists that network.toml lacks.
   const auto save_grant = [&] {
     return append_entries(config_path, {&grant->entry, 1}).and_then([&] {
       return create_text_file(output_path, grant->urls, kPrivateFileMode);
     });
   };
-  const Result<> issued = save_recorded_key(config_path, holder.get_identity(), output_path, save_grant).and_then([&] {
-    return send_entries(grant->operator_credentials, grant->nodes, {grant->entry.get_subject()},
-                        std::bind_front(report_outcomes, *grant));
-  });
-  if (!issued) return report_failure(ExitStatus::kFailure, issued.error());
-  fmt::print("{}", describe_identity(holder.get_identity()));
+  Result<NodeOutcomes> outcomes =
+      save_recorded_key(config_path, holder.get_identity(), output_path, save_grant).and_then([&] {
+        return send_entries(credentials, grant->nodes, {grant->entry.get_subject()});
+      });
+  if (!outcomes) return report_failure(ExitStatus::kFailure, outcomes.error());
+  warn_of_unconfirmed_edges(*grant, (*outcomes)[RevocationClient::Outcome::kConfirmed]);
   return ExitStatus::kSuccess;
 }
 

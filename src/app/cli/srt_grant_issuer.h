@@ -1,13 +1,25 @@
-// What `feedrelay grant --srt` does in place of writing a profile.
+// The part of `feedrelay grant --srt` that follows the signing of the certificate.
 #pragma once
+
+#include <string>
 
 #include "app/cli/command.h"
 #include "core/config/network_config.h"
+#include "core/security/authority.h"
 
 namespace feedrelay {
 
-// Chooses two edges for `holder`, writes their URLs to `output_path`, adds the grant to network.toml and tells the
-// nodes.
-ExitStatus issue_srt_grant(const std::string& config_path, const Credentials& holder, const std::string& output_path);
+struct PreparedSrtGrant {
+  std::vector<NodeConfig> nodes;  // Its edges, followed by their gateways, which tell an edge that is down now.
+  std::string urls;
+  Revocation entry;
+};
+
+// Seals `holder` for two edges of its region.
+Result<PreparedSrtGrant> prepare_srt_grant(const std::string& config_path, const NetworkConfig& config,
+                                           const Authority& authority, const Credentials& holder);
+// The same, and then adds the entry to network.toml, writes the URLs to `output_path` and tells the edges.
+ExitStatus issue_srt_grant(const std::string& config_path, const NetworkConfig& config, const Authority& authority,
+                           const Credentials& holder, const std::string& output_path);
 
 }  // namespace feedrelay

@@ -46,7 +46,7 @@ Result<std::unique_ptr<AdminServer>> start_admin_server(const SubscribeArguments
   options.write_status = [&](StatusReport& report) {
     site.write_status(report);
     const Credentials credentials = controller.get_profile().get_credentials();
-    write_certificate_status(credentials.get_identity(), read_wall_clock(), report);
+    write_certificate_status(AmendedIdentity(credentials).get(), read_wall_clock(), report);
     write_revocation_status(credentials.get_revocations(), read_wall_clock(), report);
   };
   if (!arguments.token_path.empty()) {

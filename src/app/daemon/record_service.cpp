@@ -74,8 +74,10 @@ void RecordService::start(EventLoop& control_loop, NodeMonitor& monitor, const s
   {
     const std::lock_guard lock(mutex_);
     keeper_.set_loading(!directory.empty());
-    keeper_.set_revocation_check(
-        [credentials](const Identity& identity) { return credentials.get_revocations().is_denied(identity); });
+    keeper_.set_revocation_check([credentials](Identity& identity) {
+      credentials.get_revocations().apply_amendment(identity);
+      return credentials.get_revocations().is_denied(identity);
+    });
   }
   if (role_ == Role::kGateway) {
     RecordSpool spool(spool_directory);

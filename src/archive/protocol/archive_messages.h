@@ -335,6 +335,18 @@ struct ListedStream {
   }
 };
 
+// The one period of the client's rights to which a listing is confined.
+struct GrantedPeriod {
+  WallTime start;
+  std::optional<WallTime> end;         // Set once it has passed.
+  std::optional<WallTime> next_start;  // Of a later period that has selected recordings too.
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(start, end, next_start);
+  }
+};
+
 struct ListReply {
   static constexpr uint8_t kType = kFirstBulkMessageType + 8;
   // The archive has compared with all peers, so it knows of every saved packet that it ever acknowledged.
@@ -349,11 +361,12 @@ struct ListReply {
   uint64_t part_count = 1;
   std::vector<StandbyRun> standby_runs{};  // Of the request's feed, if it names one.
   Duration embargo{};                      // A client gets no packet that is younger.
+  GrantedPeriod period{};
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(has_compared, archive_names, streams, has_omitted_streams, orders, synced_order_count, wall_time, part_count,
-          standby_runs, embargo);
+          standby_runs, embargo, period);
   }
 };
 

@@ -32,6 +32,18 @@ void remove_packets(std::vector<PacketRun>& runs, const RangeSet& skipped) {
   runs = std::move(parts);
 }
 
+RangeSet find_packets_outside(const std::vector<PacketRun>& runs, const std::vector<Period>& periods) {
+  RangeSet packets;
+  for (const PacketRun& run : runs) {
+    for (const PacketRecord record : run) {
+      const auto period = std::ranges::upper_bound(periods, record.timestamp, {}, &Period::end);
+      if (period == periods.end() || record.timestamp < period->start)
+        packets.add({record.sequence, record.sequence + 1});
+    }
+  }
+  return packets;
+}
+
 void shift_timestamps(std::vector<PacketRun>& runs, Duration shift) {
   for (PacketRun& run : runs) {
     PacketRun shifted;
@@ -78,6 +90,9 @@ FetchServer::ReadResult FetchServer::build_reply(const FetchRequest& request, co
   skipped.add(request.skipped);
   if (!skipped.is_empty()) remove_packets(runs, skipped);
   const Sequence granted_begin = limits.not_before != WallTime{} ? remove_earlier_packets(runs, limits.not_before) : 0;
+  if (const RangeSet outside = limits.periods ? find_packets_outside(runs, *limits.periods) : RangeSet{};
+      !outside.is_empty())
+    remove_packets(runs, outside);
   if (limits.timestamp_correction != 0s) shift_timestamps(runs, limits.timestamp_correction);
   if (request.needs_digests) replace_payloads_by_digests(runs);
   uint64_t count = 0;

@@ -9,6 +9,7 @@
 #include "archive/protocol/archive_messages.h"
 #include "archive/storage/segment_log.h"
 #include "core/base/token_bucket.h"
+#include "core/security/rights.h"
 #include "transport/bulk/bulk_channel.h"
 
 namespace feedrelay {
@@ -17,10 +18,11 @@ inline constexpr Duration kFetchStallTimeout = 10s;
 
 // What the peer may have of one stream.
 struct FetchLimits {
-  WallTime not_before;                        // Earlier packets are left out.
-  Sequence withheld_begin = kEndOfSequences;  // The peer may ask again for the packets from here on.
-  Duration timestamp_correction{};            // Added to the stored timestamps.
-  RangeSet omitted;                           // Left out, as if the log lacked them.
+  WallTime not_before;                         // Earlier packets are left out.
+  Sequence withheld_begin = kEndOfSequences;   // The peer may ask again for the packets from here on.
+  Duration timestamp_correction{};             // Added to the stored timestamps.
+  RangeSet omitted;                            // Left out, as if the log lacked them.
+  std::optional<std::vector<Period>> periods;  // If set, so are the packets that are stamped outside them.
 };
 
 // Removes the packets up to the last one that is stamped before `not_before`. Returns the end of those, or 0.

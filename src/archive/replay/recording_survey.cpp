@@ -73,11 +73,33 @@ void RecordingSurvey::add_reply_part(Instant now, SurveyedArchive& archive, List
   archive.request_time = now + kListInterval;
 }
 
+// Keeps the replies with the earliest period that has recordings. An archive that lacks a recording or an amendment is
+// asked again.
+GrantedPeriod RecordingSurvey::select_period() {
+  if (replies_.empty()) return {};
+  const auto get_bounds = [](const auto& entry) {
+    return std::pair(entry.second.period.start, entry.second.period.end.value_or(WallTime::max()));
+  };
+  const auto earliest = std::ranges::min_element(
+      replies_, {}, [&](const auto& entry) { return std::pair(entry.second.streams.empty(), get_bounds(entry)); });
+  GrantedPeriod period = earliest->second.period;
+  std::erase_if(replies_,
+                [&, bounds = get_bounds(*earliest)](const auto& entry) { return get_bounds(entry) != bounds; });
+  for (const auto& [name, reply] : replies_) {
+    if (!period.next_start) period.next_start = reply.period.next_start;
+  }
+  return period;
+}
+
 void RecordingSurvey::update_listing(Instant now) {
   const Duration waited = now - *start_time_;
   if (std::exchange(listed_version_, reply_version_) != reply_version_) {
-    newest_listing_ =
-        compute_listing(selection_, replies_, purpose_, environment_.credentials.get_identity().grant.not_before);
+    const GrantedPeriod period = select_period();
+    Selection selection = selection_;
+    if (period.end) selection.to = std::min(selection.to.value_or(*period.end), *period.end);
+    newest_listing_ = compute_listing(selection, replies_, purpose_, period.start);
+    newest_listing_.rights_end = period.end;
+    newest_listing_.next_rights_start = period.next_start;
   }
   Listing& listing = newest_listing_;
   const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);

@@ -50,6 +50,7 @@ class RecordingSurvey {
 
   void process_archive(Instant now, size_t archive_index);
   void add_reply_part(Instant now, SurveyedArchive& archive, ListReply part);
+  GrantedPeriod select_period();
   void update_listing(Instant now);
   bool lacks_recent_offer() const;
   bool may_settle(const Listing& listing) const;

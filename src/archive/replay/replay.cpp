@@ -35,9 +35,19 @@ class ReplayClient::State {
  private:
   void start(Instant now) {
     const Listing& listing = *survey.get_listing();
-    const Selection& selection = options_.selection;
+    Selection& selection = options_.selection;
     listener_.on_listing(now, listing);
     result_.problems = listing.problems;
+    if (listing.next_rights_start) {
+      result_.problems.push_back(
+          fmt::format("the selection spans several windows of the grant, and only the first is included; the next "
+                      "needs --from {:.3f}",
+                      std::chrono::duration<double>(listing.next_rights_start->time_since_epoch()).count()));
+    } else if (listing.rights_end && selection.to > listing.rights_end) {
+      result_.problems.emplace_back("the selection ends after the rights of the grant, and that part is left out");
+      if (listing.epochs.empty()) return finish(now, ReplayOutcome::kRefused);
+    }
+    if (listing.rights_end) selection.to = std::min(selection.to.value_or(WallTime::max()), *listing.rights_end);
     if (selection.to || !options_.is_listing_only)
       result_.problems.insert(result_.problems.end(), listing.doubts.begin(), listing.doubts.end());
     if (listing.starts_before_grant) {
@@ -107,7 +117,7 @@ class ReplayClient::State {
     return now;
   }
 
-  const ReplayOptions options_;
+  ReplayOptions options_;
   ReplayListener& listener_;
   ReplayFetcher fetcher_;
   MergedEpochs epochs_;

@@ -24,6 +24,16 @@ Selection remove_end_time(Selection selection) {
   return selection;
 }
 
+// Nullopt unless all replies have one, because an archive may have missed the amendment that extends the window.
+std::optional<WallTime> find_rights_end(const ListReplies& replies, const Selection& selection) {
+  std::optional<WallTime> end;
+  for (const auto& [name, reply] : replies) {
+    if (!reply.period.end) return std::nullopt;
+    end = std::max(end, reply.period.end);
+  }
+  return selection.to && selection.to <= end ? std::nullopt : end;
+}
+
 }  // namespace
 
 ReplayFollower::ReplayFollower(const Environment& environment, ReplayOptions options, FollowOptions follow_options,
@@ -52,6 +62,8 @@ Instant ReplayFollower::poll(Instant now) {
     const bool is_queue_full = queued_count_ >= kMaxQueuedCount;
     deadline = std::min(deadline, deliver_packets(now));
     if (is_queue_full && queued_count_ < kMaxQueuedCount) deadline = now;
+    if (rights_end_ && now >= get_due_time(*rights_end_))
+      finish(now, ReplayOutcome::kRefused, "the window of the grant has ended");
     if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to))
       finish_at_end_time(now);
     if (!is_finished_) deadline = std::min(deadline, fetcher_.send_requests(now));
@@ -88,6 +100,7 @@ void ReplayFollower::update_chain() {
   if (std::exchange(reply_version_, survey_.get_reply_version()) == survey_.get_reply_version()) return;
   if (const bool has_archive = !survey_.get_replies().empty(); std::exchange(has_archive_, has_archive) != has_archive)
     listener_.on_reachability_changed(has_archive);
+  rights_end_ = find_rights_end(survey_.get_replies(), selection_);
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection_.feed; });
   if (epochs.empty()) return;
@@ -173,6 +186,11 @@ Instant ReplayFollower::deliver_packets(Instant now) {
   for (; !queue_.empty(); queue_.pop_front()) {
     const Entry& entry = queue_.front();
     if (!entry.run) {
+      // What the archives omit after the window is no gap.
+      const auto is_granted = [&](const Entry& later) {
+        return later.run && (*later.run->begin()).timestamp < rights_end_;
+      };
+      if (rights_end_ && std::ranges::none_of(queue_, is_granted)) return kNever;
       report_gap(now, entry.epoch, entry.range);
       continue;
     }

@@ -73,6 +73,7 @@ class ReplayFollower final : public Node {
   void finish(Instant now, ReplayOutcome outcome = ReplayOutcome::kIncomplete, const std::string& problem = {});
 
   const Selection selection_;
+  std::optional<WallTime> rights_end_;  // Of the followed window, once it has passed, if that is before Selection::to.
   FollowListener& listener_;
   RecordingSurvey survey_;
   ReplayFetcher fetcher_;

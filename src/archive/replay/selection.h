@@ -60,6 +60,9 @@ struct Listing {
   // Names unsaved packets among which a time of the selection may lie. Empty if there are none.
   std::string unsaved_boundary;
   bool starts_before_grant = false;  // The selection explicitly includes packets before Grant::not_before.
+  // Set if the listing is confined to a period of the client's rights that has ended.
+  std::optional<WallTime> rights_end;
+  std::optional<WallTime> next_rights_start;  // Of a later period that has selected recordings too.
   bool lacks_known_packets = false;  // Some selected packets exist, or did, and no archive that replied holds them.
   std::vector<UnconfirmedEpoch> unconfirmed_epochs;  // Those whose stamped or true time may be selected.
 };

@@ -9,6 +9,7 @@
 #include "archive/save/backlog_scheduler.h"
 #include "archive/save/spool.h"
 #include "core/security/revocation_list.h"
+#include "core/security/rights.h"
 
 namespace feedrelay {
 namespace {
@@ -49,7 +50,8 @@ class Saver::State {
   State(const Environment& environment, SaverOptions options, std::unique_ptr<Disk> disk)
       : endpoint(environment),
         spool(options.feed, std::move(disk), options.max_spool_bytes, environment.seed, options.publication,
-              environment.credentials.get_identity().grant.not_before),
+              AmendedIdentity(environment.credentials).get().grant.not_before),
+        identity_(environment.credentials),
         environment_(environment),
         options_(std::move(options)),
         alarms_("saving " + options_.feed, options_.on_alarm),
@@ -60,6 +62,7 @@ class Saver::State {
 
   Instant poll(Instant now) {
     endpoint.poll(now);
+    spool.set_not_before(identity_.get().grant.not_before);
     spool.run_completions(now, environment_.get_wall_time(now));
     update_trust_time(now);
     for (size_t index = 0; index < archives_.size(); ++index) process_messages(now, index);
@@ -360,6 +363,7 @@ class Saver::State {
                                         spool.count_unsaved_packets(), to_seconds(lag), describe_archives(now)));
   }
 
+  AmendedIdentity identity_;
   const Environment environment_;
   const SaverOptions options_;
   AlarmSet alarms_;

@@ -23,6 +23,7 @@ class Spool {
   // `publication` describes the epochs that add_packet gets, and may be null. `not_before` is the grant's.
   Spool(std::string feed, std::unique_ptr<Disk> disk, uint64_t max_bytes, uint64_t seed,
         std::shared_ptr<const PublicationState> publication = nullptr, WallTime not_before = {});
+  void set_not_before(WallTime time) { tentative_.set_not_before(not_before_ = time); }
 
   void add_packet(Instant now, const PacketHeader& header, Bytes payload);
   // As in Saver.
@@ -131,7 +132,7 @@ class Spool {
   const std::string feed_;
   const std::string provisional_feed_ = feed_ + "/provisional";
   const uint64_t max_bytes_;
-  const WallTime not_before_;
+  WallTime not_before_;
   const std::shared_ptr<const PublicationState> publication_;
   MonitoredDisk disk_;
   EpochRecordFile record_file_;

@@ -25,6 +25,7 @@ class TentativeEpochs {
   // `log` outlives this. Packets whose corrected timestamps are before `not_before` are not saved.
   TentativeEpochs(std::string feed, SegmentLog& log, WallTime not_before)
       : feed_(std::move(feed)), log_(log), not_before_(not_before) {}
+  void set_not_before(WallTime time) { not_before_ = time; }
 
   // True for the packets of add_packet, also after the decision and after a restart.
   static bool is_tentative(const StreamIndex& index) { return index.get_epoch_start() == kUndecidedStart; }
@@ -67,7 +68,7 @@ class TentativeEpochs {
 
   const std::string feed_;
   SegmentLog& log_;
-  const WallTime not_before_;
+  WallTime not_before_;
   std::map<EpochId, Entry> epochs_;
 };
 

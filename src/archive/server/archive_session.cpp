@@ -1,6 +1,8 @@
 #include "archive/server/archive_session.h"
 
+#include "archive/server/granted_period.h"
 #include "archive/server/time_search.h"
+#include "core/security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -43,7 +45,19 @@ ArchiveSession::ArchiveSession(Instant now, Connection& connection, SessionConte
   if (!is_peer_an_archive()) channel_.set_receive_limits({kMaxMessageBytesFromClient, kMaxMessageBytesFromClient});
 }
 
+void ArchiveSession::apply_amendment() {
+  const RevocationList& list = context_.environment.credentials.get_revocations();
+  const size_t size = list.get_size();
+  if (std::exchange(list_size_, size) == size || !list.apply_amendment(peer_)) return;
+  source_.set_not_before(peer_.grant.not_before);
+  if (offer_ && !matches_feed(peer_.grant.publish_feeds, offer_->feed)) {
+    offer_.reset();
+    source_.clear_available();
+  }
+}
+
 Instant ArchiveSession::poll(Instant now) {
+  apply_amendment();
   for (const Buffer& message : channel_.take_messages()) process_message(now, message);
   if (offer_) {
     if (verifier_.poll()) reported_version_ = 0;
@@ -98,6 +112,10 @@ FetchLimits ArchiveSession::get_fetch_limits(Instant now, const StreamKey& strea
   FetchLimits limits{.not_before = peer_.grant.not_before,
                      .withheld_begin = context_.store.find_aged_end(now, stream, context_.embargo.get_duration(now))};
   if (is_operator_) return limits;
+  if (peer_.amendment) {
+    limits.periods = list_periods(peer_, stream.feed, FeedUse::kReplay);
+    if (!limits.periods->empty()) limits.not_before = limits.periods->front().start;
+  }
   const DeletionHolds& holds = context_.store.get_holds();
   limits.omitted = holds.get_withheld(stream);
   if (const RangeSet undecided = holds.get_undecided(stream); !undecided.is_empty())
@@ -243,7 +261,7 @@ Sequence ArchiveSession::find_received_end(const OfferedEpoch& offered) const {
       .begin;
 }
 
-void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
+void ArchiveSession::start_listing(Instant now, ListRequest request) {
   if (listing_ != nullptr) return channel_.close();
   std::vector<StreamKey> streams = context_.store.list_streams(request.feed);
   std::erase_if(streams, [&](const StreamKey& stream) {
@@ -252,7 +270,8 @@ void ArchiveSession::start_listing(Instant now, const ListRequest& request) {
   ListReply reply{.has_compared = context_.replicas.has_compared(),
                   .wall_time = context_.environment.get_wall_time(now),
                   .embargo = context_.embargo.get_duration(now)};
-  const WallTime not_before = peer_.grant.not_before;
+  reply.period = confine_listing(context_.store, peer_, reply.wall_time, request, streams);
+  const WallTime not_before = reply.period.start;
   const auto is_before_grant = [&](const StreamKey& stream) {
     const WallTime last_timestamp = context_.store.get_knowledge(stream).get_last_published_time();
     return last_timestamp != WallTime{} && last_timestamp < not_before;

@@ -45,6 +45,7 @@ class ArchiveSession {
   };
 
   void process_message(Instant now, Bytes message);
+  void apply_amendment();
   bool is_peer_an_archive() const;
   // These three send a refusal if they return false.
   bool check_archive();
@@ -56,7 +57,7 @@ class ArchiveSession {
   void process_deletion(const DeleteRequest& request);
   FetchLimits get_fetch_limits(Instant now, const StreamKey& stream) const;
   Sequence find_received_end(const OfferedEpoch& offered) const;
-  void start_listing(Instant now, const ListRequest& request);
+  void start_listing(Instant now, ListRequest request);
   void add_deletion_state(ListedStream& listed) const;
   void send_listing_part();
   void add_orders(const ListRequest& request, ListReply& reply) const;
@@ -65,7 +66,8 @@ class ArchiveSession {
   void send_report(Instant now);
 
   SessionContext& context_;
-  const Identity peer_;
+  Identity peer_;         // With its newest amendment.
+  size_t list_size_ = 0;  // Of the revocation list, at the last poll.
   const Instant start_time_;
   BulkChannel channel_;
   FetchServer server_;

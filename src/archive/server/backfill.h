@@ -29,6 +29,7 @@ class BackfillSource {
   BackfillSource(const BackfillSource&) = delete;
   ~BackfillSource();
 
+  void set_not_before(WallTime time) { not_before_ = time; }
   // Replaces what the source has of `stream`. An empty set stops fetching it.
   void set_available(const StreamKey& stream, RangeSet ranges, std::optional<Sequence> epoch_start = {});
   // The newest packets of `stream` are fetched ahead of any backlog, so that live saving goes on.
@@ -63,7 +64,7 @@ class BackfillSource {
 
   ArchiveStore& store_;
   BackfillLedger& ledger_;
-  const WallTime not_before_;
+  WallTime not_before_;
   std::map<StreamKey, Sequence> refused_ends_;
   FetchClient client_;
   DigestResolver resolver_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -60,6 +61,8 @@ struct JoinTerms {
   }
 };
 
+struct Rights;
+
 struct Identity {
   std::string name;
   bool is_node = false;  // A relay or archive, named as in network.toml. Otherwise a client, limited by `grant`.
@@ -70,7 +73,14 @@ struct Identity {
   WallTime issue_time;
   // Set if a join token, and not the authority, has signed the certificate. Its holder is at most an edge.
   std::optional<JoinTerms> token;
+  // Set by amend_identity. `grant` and `expiry` are then the bounds of its windows, and no longer the certificate's.
+  std::shared_ptr<const Rights> amendment;
 };
+
+// Whether the certificate is that of a command which has the authority's key. No grant is issued at its expiry.
+inline bool is_operator(const Identity& identity) {
+  return !identity.is_node && identity.name == "operator" && identity.issue_time == identity.expiry;
+}
 
 // What a revocation of the token itself applies to.
 Identity make_token_identity(const JoinTerms& terms);

@@ -19,6 +19,11 @@ std::string format_srt_prefix(const std::string& holder) { return "srt " + holde
 // The label separates these signatures from those of certificates, whose input starts with a DER SEQUENCE tag.
 Buffer Revocation::encode_signed_bytes() const {
   Buffer bytes;
+  if (is_amendment()) {
+    MessageWriter{bytes}(std::string("feedrelay amendment"), serial, state, concerns_node, version, name, srt_grant,
+                         amendment);
+    return bytes;
+  }
   MessageWriter{bytes}(std::string("feedrelay revocation"), serial, state, concerns_node, version);
   if (!name.empty()) MessageWriter{bytes}(name);
   if (!srt_grant.empty()) MessageWriter{bytes}(srt_grant);
@@ -26,13 +31,15 @@ Buffer Revocation::encode_signed_bytes() const {
 }
 
 std::string Revocation::get_subject() const {
+  if (is_amendment()) return format_amendment_subject(serial);
   if (!srt_grant.empty()) return format_srt_prefix(name) + serial;
   return name.empty() ? serial : format_name_subject(name, concerns_node, state == CertificateState::kRevoked);
 }
 
 bool Revocation::supersedes(const Revocation& other) const {
   const auto get_rank = [](const Revocation& entry) {
-    return std::tuple(entry.state == CertificateState::kRevoked, entry.concerns_node, entry.version, entry.state);
+    return std::tuple(entry.state == CertificateState::kRevoked, entry.concerns_node, entry.version, entry.state,
+                      entry.amendment);
   };
   return get_rank(*this) > get_rank(other);
 }
@@ -52,6 +59,8 @@ bool has_listed_serial(const std::vector<std::string>& serials, const Identity& 
     return serial == identity.serial || (identity.token && serial == identity.token->serial);
   });
 }
+
+std::string format_amendment_subject(const std::string& serial) { return "amended " + serial; }
 
 uint64_t to_version(WallTime time) { return static_cast<uint64_t>(time.time_since_epoch() / 1ms); }
 

@@ -17,11 +17,11 @@ namespace feedrelay {
 enum class CertificateState : uint8_t { kResumed, kSuspended, kRevoked };
 
 struct Revocation {
-  std::string serial;  // Only an SRT grant has both this and `name`.
+  std::string serial;  // Only an SRT grant or an amendment has both this and `name`.
   CertificateState state = CertificateState::kRevoked;
   // True unless the certificate is known to be a client's. Clients are sent only these.
   bool concerns_node = false;
-  // Orders the suspensions and resumptions of one certificate. At least the Unix time of signing, in milliseconds.
+  // Orders the entries of one subject. At least the Unix time of signing, in milliseconds.
   uint64_t version = 0;
   Signature signature{};  // The authority's, of encode_signed_bytes().
   // Selects all certificates of this node or client that were issued up to `version`, whether or not the operator
@@ -29,7 +29,10 @@ struct Revocation {
   std::string name;
   // Unless it is empty, the entry changes no state. It hands out the certificate `serial` of `name`: see srt_grant.h.
   Buffer srt_grant;
+  // Unless it is empty, the entry changes no state. It replaces the rights of the client `serial`: see rights.h.
+  Buffer amendment;
 
+  bool is_amendment() const { return !amendment.empty(); }
   Buffer encode_signed_bytes() const;
   // The serial, or a text that is no serial. A name has one subject for its revocations and one for its suspensions,
   // because a revocation does not cover the certificates that follow it.
@@ -40,7 +43,7 @@ struct Revocation {
   bool operator==(const Revocation& other) const = default;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(serial, state, concerns_node, version, signature, name, srt_grant);
+    visit(serial, state, concerns_node, version, signature, name, srt_grant, amendment);
   }
 };
 
@@ -48,6 +51,7 @@ struct Revocation {
 std::vector<std::string> list_subjects(const Identity& identity);
 // True if the unsigned revocations `serials` name the certificate or its join token.
 bool has_listed_serial(const std::vector<std::string>& serials, const Identity& identity);
+std::string format_amendment_subject(const std::string& serial);
 // In the unit of Revocation::version.
 uint64_t to_version(WallTime time);
 

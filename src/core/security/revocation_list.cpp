@@ -7,6 +7,11 @@ namespace {
 
 uint64_t get_digest_term(const Revocation& entry) { return load_integer<uint64_t>(entry.signature.data()); }
 
+std::string_view describe_kind(const Revocation& entry) {
+  if (entry.is_amendment()) return "amendment";
+  return entry.srt_grant.empty() ? "revocation" : "SRT grant";
+}
+
 }  // namespace
 
 Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
@@ -16,8 +21,8 @@ Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
     if (const std::lock_guard lock(mutex_); !current_entries_.is_new(entry)) continue;
     // Outside the lock, which the workers take for each handshake.
     if (!verify_signature(*authority_key_, entry.encode_signed_bytes(), entry.signature)) {
-      result = make_error("the {} of {} {} is not signed by this network's authority",
-                          entry.srt_grant.empty() ? "revocation" : "SRT grant", entry.name.empty() ? "serial" : "name",
+      result = make_error("the {} of {} {} is not signed by this network's authority", describe_kind(entry),
+                          entry.name.empty() ? "serial" : "name",
                           quote_text(entry.name.empty() ? entry.serial : entry.name));
       break;
     }
@@ -32,8 +37,14 @@ Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
 
 void RevocationList::append_entry(const Revocation& entry) {
   const std::string subject = entry.get_subject();
-  if (const auto index = indexes_.find(subject); index != indexes_.end())
+  if (const auto index = indexes_.find(subject); index != indexes_.end()) {
     digest_ -= get_digest_term(*std::exchange(log_[index->second], nullptr));
+    node_indexes_.erase(index->second);
+  }
+  if (entry.concerns_node) node_indexes_.insert(log_.size());
+  // One in the format of a later release is passed on, but not applied.
+  if (std::optional<Rights> rights = decode_rights(entry.amendment))
+    amendments_[entry.serial] = std::make_shared<const Rights>(std::move(*rights));
   digest_ += get_digest_term(entry);
   current_entries_.add_entry(entry);
   has_node_name_entry_ |= entry.concerns_node && !entry.name.empty();
@@ -65,6 +76,45 @@ bool RevocationList::may_deny_node(const std::string& serial) const {
   return is_denied(node);
 }
 
+bool RevocationList::apply_amendment(Identity& client) const {
+  if (client.is_node || get_size() == 0) return false;
+  std::unique_lock lock(mutex_);
+  const auto entry = amendments_.find(client.serial);
+  if (entry == amendments_.end() || entry->second == client.amendment) return false;
+  std::shared_ptr<const Rights> rights = entry->second;
+  lock.unlock();
+  amend_identity(client, std::move(rights));
+  return true;
+}
+
+Identity RevocationList::get_amended_identity(Identity client) const {
+  apply_amendment(client);
+  return client;
+}
+
+std::pair<size_t, StorageState> RevocationList::count_amendments(uint64_t version) const {
+  const std::lock_guard lock(mutex_);
+  size_t count = 0;
+  size_t last_index = 0;
+  for (size_t index = 0; index < log_.size(); ++index) {
+    if (log_[index] == nullptr || log_[index]->version != version || !log_[index]->is_amendment()) continue;
+    ++count;
+    last_index = index;
+  }
+  return {count, get_index_state(last_index)};
+}
+
+RevocationList::Changes RevocationList::get_changes(size_t first_index) const {
+  const std::lock_guard lock(mutex_);
+  Changes changes{log_.size()};
+  for (const Revocation* const entry : std::span(log_).subspan(first_index)) {
+    if (entry == nullptr) continue;
+    if (entry->is_amendment()) changes.amended_serials.insert(entry->serial);
+    changes.has_state_change |= !entry->is_amendment() && entry->srt_grant.empty();
+  }
+  return changes;
+}
+
 std::optional<Revocation> RevocationList::find_entry(const std::string& subject) const {
   const std::lock_guard lock(mutex_);
   const Revocation* const entry = current_entries_.find_entry(subject);
@@ -90,14 +140,27 @@ RevocationList::Snapshot RevocationList::get_snapshot() const {
   return snapshot;
 }
 
+size_t RevocationList::find_selected_end(SequenceRange range, const Identity& peer) const {
+  if (peer.is_node) {
+    while (range.end > range.begin && log_.at(range.end - 1) == nullptr) --range.end;
+    return range.end;
+  }
+  size_t end = range.begin;
+  if (const auto later = node_indexes_.lower_bound(range.end); later != node_indexes_.begin())
+    end = std::max(end, *std::prev(later) + 1);
+  if (const auto own = indexes_.find(format_amendment_subject(peer.serial));
+      own != indexes_.end() && own->second < range.end)
+    end = std::max(end, own->second + 1);
+  return end;
+}
+
 std::vector<Revocation> RevocationList::take_last_entries(SequenceRange& range, size_t max_bytes,
-                                                          bool selects_nodes_only) const {
+                                                          const Identity& peer) const {
   const std::lock_guard lock(mutex_);
   std::vector<Revocation> entries;
   Buffer bytes;
-  for (; range.end > range.begin; --range.end) {
+  for (; (range.end = find_selected_end(range, peer)) > range.begin; --range.end) {
     const Revocation* const entry = log_.at(range.end - 1);
-    if (entry == nullptr || (selects_nodes_only && !entry->concerns_node)) continue;
     MessageWriter{bytes}(*entry);
     if (bytes.size() > max_bytes && !entries.empty()) break;
     entries.push_back(*entry);
@@ -113,8 +176,12 @@ void RevocationList::record_storage_result(size_t snapshot_size, bool is_stored)
 StorageState RevocationList::get_storage_state(const std::string& subject) const {
   const std::lock_guard lock(mutex_);
   const auto index = indexes_.find(subject);
-  if (!listener_ || index == indexes_.end() || index->second < stored_size_) return StorageState::kStored;
-  return index->second < failed_size_ ? StorageState::kFailed : StorageState::kPending;
+  return index == indexes_.end() ? StorageState::kStored : get_index_state(index->second);
+}
+
+StorageState RevocationList::get_index_state(size_t index) const {
+  if (!listener_ || index < stored_size_) return StorageState::kStored;
+  return index < failed_size_ ? StorageState::kFailed : StorageState::kPending;
 }
 
 void RevocationList::add_source(const std::string& node_name) {

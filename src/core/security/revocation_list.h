@@ -1,4 +1,4 @@
-// The signed revocations that one process knows, from its files and from its peers.
+// The signed revocations and amendments that one process knows, from its files and from its peers.
 #pragma once
 
 #include <openssl/types.h>
@@ -15,7 +15,9 @@
 
 #include "core/base/error.h"
 #include "core/base/ids.h"
+#include "core/security/bulk_transfer_board.h"
 #include "core/security/revocation.h"
+#include "core/security/rights.h"
 
 namespace feedrelay {
 
@@ -31,6 +33,13 @@ class RevocationList {
     std::vector<Revocation> entries;  // The current ones, in the order of the log.
   };
 
+  // What the entries from one index of the log on can change.
+  struct Changes {
+    size_t size = 0;  // Of the log.
+    bool has_state_change = false;
+    std::set<std::string> amended_serials;
+  };
+
   explicit RevocationList(std::shared_ptr<EVP_PKEY> authority_key) : authority_key_(std::move(authority_key)) {}
 
   // Ignores the entries that are known or superseded. Stops and fails at one that the authority has not signed.
@@ -44,6 +53,12 @@ class RevocationList {
   void add_node_identity(const Identity& node);
   // is_denied for the node with `serial`. If its identity is not recorded, the entry of any node's name may cover it.
   bool may_deny_node(const std::string& serial) const;
+  // Gives `client` the rights of its newest amendment. True if that has changed it.
+  bool apply_amendment(Identity& client) const;
+  Identity get_amended_identity(Identity client) const;
+  // The current amendments with `version`, and the storage state of the last of them.
+  std::pair<size_t, StorageState> count_amendments(uint64_t version) const;
+  Changes get_changes(size_t first_index) const;
   std::optional<Revocation> find_entry(const std::string& subject) const;
   std::vector<Revocation> list_srt_grants(const std::string& holder) const;
   // Takes no lock.
@@ -51,7 +66,9 @@ class RevocationList {
   Digest get_digest() const;
   Snapshot get_snapshot() const;
   // Returns the last current entries of `range` that fit `max_bytes`, and shortens `range` by those it has examined.
-  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, bool selects_nodes_only) const;
+  // A client gets only the entries of nodes, and its own amendment.
+  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, const Identity& peer) const;
+  BulkTransferBoard& get_transfers() { return transfers_; }
 
   // `listener` is called on each thread that has added an entry. It has to store a snapshot and to call
   // record_storage_result. Set it before other threads use the list. Without one, every entry counts as stored.
@@ -66,12 +83,17 @@ class RevocationList {
 
  private:
   void append_entry(const Revocation& entry);
+  StorageState get_index_state(size_t index) const;
+  // The index after the last entry of `range` that `peer` is sent, or range.begin.
+  size_t find_selected_end(SequenceRange range, const Identity& peer) const;
 
   const std::shared_ptr<EVP_PKEY> authority_key_;
   mutable std::mutex mutex_;
   RevocationSet current_entries_;
   std::vector<const Revocation*> log_;     // Into `current_entries_`. Null once the entry is superseded.
   std::map<std::string, size_t> indexes_;  // Into `log_`, by subject.
+  std::set<size_t> node_indexes_;          // Of the current entries that concern a node.
+  std::map<std::string, std::shared_ptr<const Rights>> amendments_;  // By serial.
   std::atomic<size_t> size_ = 0;
   uint64_t digest_ = 0;
   size_t stored_size_ = 0;
@@ -79,6 +101,7 @@ class RevocationList {
   std::set<std::string> source_names_;
   std::map<std::string, Identity> node_identities_;  // By serial.
   bool has_node_name_entry_ = false;
+  BulkTransferBoard transfers_;
   std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
 };
 

@@ -53,6 +53,20 @@ uint64_t CertificateStates::choose_version(std::span<const std::string> subjects
   return version;
 }
 
+Identity CertificateStates::get_amended_identity(const GrantRecord& record) const {
+  Identity identity = record.to_identity();
+  const Revocation* const entry = signed_entries_.find_entry(format_amendment_subject(record.serial));
+  if (std::optional<Rights> rights = entry != nullptr ? decode_rights(entry->amendment) : std::nullopt)
+    amend_identity(identity, std::make_shared<const Rights>(std::move(*rights)));
+  return identity;
+}
+
+uint64_t CertificateStates::choose_amendment_version(std::span<const Identity> certificates, WallTime now) const {
+  std::vector<std::string> subjects;
+  for (const Identity& identity : certificates) subjects.push_back(format_amendment_subject(identity.serial));
+  return choose_version(subjects, now);
+}
+
 WallTime CertificateStates::choose_issue_time(const Identity& identity, WallTime now) const {
   const std::chrono::milliseconds version(choose_version(list_subjects(identity), now));
   return WallTime{std::chrono::ceil<std::chrono::seconds>(version)};
@@ -85,6 +99,26 @@ std::vector<Revocation> CertificateStates::sign_changes(const Authority& authori
   const uint64_t name_version = std::max(version, to_version(std::chrono::ceil<std::chrono::seconds>(now)));
   for (Revocation& entry : list_name_entries(target, state, name_version)) sign_entry(std::move(entry));
   return entries;
+}
+
+Result<Revocation> sign_amendment(const Authority& authority, const Identity& client, const Rights& rights,
+                                  uint64_t version) {
+  return encode_rights(rights).map([&](Buffer bytes) {
+    Revocation entry{.serial = client.serial,
+                     .state = CertificateState::kResumed,
+                     .version = version,
+                     .name = client.name,
+                     .amendment = std::move(bytes)};
+    entry.signature = authority.sign_bytes(entry.encode_signed_bytes());
+    return entry;
+  });
+}
+
+void remove_replaced_certificates(std::vector<Identity>& certificates, WallTime now) {
+  WallTime last_expiry;
+  for (const Identity& identity : certificates) last_expiry = std::max(last_expiry, identity.expiry);
+  std::erase_if(certificates,
+                [&](const Identity& identity) { return identity.expiry <= now && identity.expiry < last_expiry; });
 }
 
 Credentials issue_operator_credentials(const Authority& authority, WallTime now) {

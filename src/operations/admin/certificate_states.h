@@ -8,6 +8,7 @@
 
 #include "core/config/network_config.h"
 #include "core/security/authority.h"
+#include "core/security/rights.h"
 #include "operations/admin/grant_record.h"
 
 namespace feedrelay {
@@ -32,6 +33,10 @@ class CertificateStates {
   std::optional<CertificateState> find_state(const Identity& certificate) const;
   const RevocationSet& get_signed_entries() const { return signed_entries_; }
 
+  // The certificate of `record`, with the rights of its amendment.
+  Identity get_amended_identity(const GrantRecord& record) const;
+  // For one command's amendments of any of `certificates`.
+  uint64_t choose_amendment_version(std::span<const Identity> certificates, WallTime now) const;
   // For a new certificate of `identity`, which no entry of its name must cover, even if the clock is behind.
   WallTime choose_issue_time(const Identity& identity, WallTime now) const;
   // Returns the signed entries that give `target` the state `state`, and one for each unsigned entry that lacks it.
@@ -46,6 +51,12 @@ class CertificateStates {
   RevocationSet signed_entries_;
   std::vector<std::string> unsigned_serials_;
 };
+
+Result<Revocation> sign_amendment(const Authority& authority, const Identity& client, const Rights& rights,
+                                  uint64_t version);
+// Removes the expired ones of one client's `certificates`, unless they are the last. An amendment must not revive a
+// certificate that another has replaced.
+void remove_replaced_certificates(std::vector<Identity>& certificates, WallTime now);
 
 // Returns credentials with which a command connects to the nodes. They grant nothing, and no revocation covers them.
 Credentials issue_operator_credentials(const Authority& authority, WallTime now);

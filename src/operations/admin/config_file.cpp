@@ -81,6 +81,7 @@ class NetworkReader {
     for (const TomlValue& table : root["revocations"].get_elements()) read_revocation(table);
     for (const TomlValue& table : root["outputs"].get_elements()) read_outputs(table, config_);
     read_srt_grants(root["srt_grants"], config_.revocations);
+    read_amendments(root["amendments"], config_.revocations);
     return std::move(config_);
   }
 

@@ -53,6 +53,7 @@ Result<Profile> parse_profile(std::string_view text, std::string file_name) {
                     .gateways = read_contacts(root["gateways"]),
                     .archives = read_contacts(root["archives"]),
                     .revocations = read_signed_revocations(root["revocations"])};
+    read_amendments(root["amendments"], profile.revocations);
     if (const Result<Credentials> credentials = Credentials::load(profile.credentials)) {
       root["revocations"].check(credentials->get_revocations().add_entries(profile.revocations));
     } else {

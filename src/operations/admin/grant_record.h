@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/security/identity.h"
+#include "core/security/rights.h"
 
 namespace feedrelay {
 
@@ -14,17 +14,15 @@ struct GrantRecord {
   std::string name;
   bool is_node = false;
   std::string serial;
-  // As format_record_time writes them, so they compare as text. `not_before` may be empty.
-  std::string expiry;
-  std::string not_before;
-  std::string rights;  // The other properties, on one line.
+  WallTime expiry;
   WallTime issue_time;
-  bool has_location = false;  // A region or a venue. A grant of release 0.1.0 has none, and is valid in all.
-  bool is_token = false;      // A join token. It is revoked like a node.
+  Grant grant;                  // Of a token only the region. Its start is in whole seconds.
+  uint32_t max_edge_count = 0;  // Of a token.
+  bool is_token = false;        // A join token. It is revoked like a node.
 
-  // Has only the fields that decide which revocations apply.
   Identity to_identity() const {
-    return {.name = name, .is_node = is_node, .serial = serial, .issue_time = issue_time};
+    return {
+        .name = name, .is_node = is_node, .grant = grant, .serial = serial, .expiry = expiry, .issue_time = issue_time};
   }
 };
 
@@ -32,6 +30,12 @@ struct GrantRecord {
 std::string format_record_time(WallTime time);
 // One "key: value" line per property.
 std::string describe_identity(const Identity& identity);
+// A client's location and rights as "key=value" words. Of several windows only their number.
+std::string summarize_rights(const Identity& client);
+std::string describe_window(const RightsWindow& window);
+
+std::filesystem::path get_grant_record_path(const std::filesystem::path& config_path, const std::string& serial);
+std::string format_grant_record(const Identity& identity);
 
 // Writes grants/SERIAL.txt, in the directory of the network.toml at `config_path`, and then calls `save_key`, so that
 // no key exists whose serial is unknown. If that fails and leaves no file at `key_path`, the record is removed again.

@@ -35,9 +35,18 @@ Result<Signature> parse_signature(const std::string& text) {
   return signature;
 }
 
+uint64_t read_version(const TomlValue& table) {
+  return static_cast<uint64_t>(table["version"].get_integer(0, std::numeric_limits<int64_t>::max()));
+}
+
 std::string encode_base64(Bytes bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
 
 std::string format_signed_revocation(const Revocation& revocation) {
+  if (revocation.is_amendment()) {
+    return fmt::format("\n[[amendments]]\nname = {}\nserial = {}\nversion = {}\nrights = \"{}\"\nsignature = \"{}\"\n",
+                       quote_toml_string(revocation.name), quote_toml_string(revocation.serial), revocation.version,
+                       encode_base64(revocation.amendment), encode_base64(revocation.signature));
+  }
   if (!revocation.srt_grant.empty()) {
     return fmt::format("\n[[srt_grants]]\nname = {}\nserial = {}\ngrant = \"{}\"\nsignature = \"{}\"\n",
                        quote_toml_string(revocation.name), quote_toml_string(revocation.serial),
@@ -53,6 +62,7 @@ Result<std::vector<Revocation>> read_cache(const std::filesystem::path& path) {
   return TomlDocument::load(path).and_then([&](const TomlDocument& document) {
     std::vector<Revocation> entries = read_signed_revocations(document.get_root()["revocations"]);
     read_srt_grants(document.get_root()["srt_grants"], entries);
+    read_amendments(document.get_root()["amendments"], entries);
     return document.finish().map([&] { return std::move(entries); });
   });
 }
@@ -140,7 +150,7 @@ Revocation read_signed_revocation(const TomlValue& table) {
   return {.serial = name ? "" : read_serial(),
           .state = static_cast<CertificateState>(table["state"].get_choice(kStateNames)),
           .concerns_node = table["node"].get_bool(),
-          .version = static_cast<uint64_t>(table["version"].get_integer(0, std::numeric_limits<int64_t>::max())),
+          .version = read_version(table),
           .signature = signature.check(parse_signature(signature.get_string())),
           .name = name ? name.get_string() : ""};
 }
@@ -164,10 +174,46 @@ void read_srt_grants(const TomlValue& array, std::vector<Revocation>& entries) {
   }
 }
 
+void read_amendments(const TomlValue& array, std::vector<Revocation>& entries) {
+  for (const TomlValue& table : array.get_elements()) {
+    std::string rights;
+    if (!absl::Base64Unescape(table["rights"].get_string(), &rights) || rights.empty())
+      table["rights"].reject("expected the base64 text that `feedrelay amend` wrote");
+    entries.push_back({.serial = table["serial"].check(parse_serial(table["serial"].get_string())),
+                       .state = CertificateState::kResumed,
+                       .version = read_version(table),
+                       .signature = table["signature"].check(parse_signature(table["signature"].get_string())),
+                       .name = read_name(table["name"]),
+                       .amendment = {rights.begin(), rights.end()}});
+  }
+}
+
 std::string format_signed_revocations(std::span<const Revocation> revocations) {
   std::string text;
   for (const Revocation& revocation : revocations) text += format_signed_revocation(revocation);
   return text;
+}
+
+std::string merge_signed_revocations(std::string_view text, std::span<const Revocation> entries) {
+  constexpr std::string_view kHeading = "\n[[amendments]]\n";
+  constexpr int kTableLineCount = 7;
+  RevocationSet new_entries;
+  for (const Revocation& entry : entries) new_entries.add_entry(entry);
+  const auto is_superseded = [&](std::string_view table) {
+    const Result<TomlDocument> document = TomlDocument::parse(table, "");
+    std::vector<Revocation> old_entries;
+    if (document) read_amendments(document->get_root()["amendments"], old_entries);
+    return old_entries.size() == 1 && format_signed_revocation(old_entries[0]) == table &&
+           !new_entries.is_new(old_entries[0]);
+  };
+  std::string merged;
+  for (size_t begin = 0; (begin = text.find(kHeading)) != std::string_view::npos;) {
+    size_t end = begin;
+    for (int line = 0; line < kTableLineCount; ++line) end = std::min(text.find('\n', end), text.size() - 1) + 1;
+    merged += text.substr(0, is_superseded(text.substr(begin, end - begin)) ? begin : end);
+    text.remove_prefix(end);
+  }
+  return merged.append(text) + format_signed_revocations(entries);
 }
 
 std::filesystem::path get_state_path(const std::filesystem::path& key_path, std::string_view suffix) {

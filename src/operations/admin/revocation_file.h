@@ -1,5 +1,5 @@
-// The [[revocations]] and [[srt_grants]] tables of network.toml, and the file in which a process keeps those that its
-// peers have sent.
+// The [[revocations]], [[srt_grants]] and [[amendments]] tables of network.toml, and the file in which a process keeps
+// those that its peers have sent.
 #pragma once
 
 #include <filesystem>
@@ -24,7 +24,11 @@ Revocation read_signed_revocation(const TomlValue& table);
 std::vector<Revocation> read_signed_revocations(const TomlValue& array);
 // Appends those of `array` to `entries`.
 void read_srt_grants(const TomlValue& array, std::vector<Revocation>& entries);
+void read_amendments(const TomlValue& array, std::vector<Revocation>& entries);
 std::string format_signed_revocations(std::span<const Revocation> revocations);
+// `text` with `entries` appended, and without the amendments that they supersede, so that the file does not grow with
+// each import. Only tables that are exactly as format_signed_revocations wrote them are removed.
+std::string merge_signed_revocations(std::string_view text, std::span<const Revocation> entries);
 
 // The name of `key_path` plus `suffix`, in $STATE_DIRECTORY if that is set and otherwise beside `key_path`.
 std::filesystem::path get_state_path(const std::filesystem::path& key_path, std::string_view suffix);

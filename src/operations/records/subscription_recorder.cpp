@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/security/rights.h"
 #include "operations/records/attribution.h"
 #include "operations/records/split_requests.h"
 
@@ -294,10 +295,15 @@ bool SubscriptionRecorder::has_unheard_subscription() const {
 std::optional<Instant> SubscriptionRecorder::find_rights_end(const ClockReading& time, const NetworkConfig& config,
                                                              const Record& record) const {
   if (!record.certificate) return std::nullopt;
-  const Identity identity = record.certificate->to_identity(record.series.client);
-  if (identity.expiry <= time.wall_time) return time.now - (time.wall_time - identity.expiry);
-  if (std::ranges::count(config.revoked_serials, identity.serial) > 0 || (is_revoked_ && is_revoked_(identity)))
-    return time.now;
+  Identity identity = record.certificate->to_identity(record.series.client);
+  const bool is_revoked = is_revoked_ && is_revoked_(identity);
+  WallTime end = identity.expiry;
+  if (identity.amendment) {
+    const std::optional<Period> period = find_period(identity, record.subject, FeedUse::kLive, record.start);
+    end = std::min(end, period ? period->end : time.wall_time);
+  }
+  if (end <= time.wall_time) return time.now - (time.wall_time - end);
+  if (std::ranges::count(config.revoked_serials, identity.serial) > 0 || is_revoked) return time.now;
   return std::nullopt;
 }
 

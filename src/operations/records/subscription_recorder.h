@@ -16,8 +16,8 @@
 
 namespace feedrelay {
 
-// Returns true if a signed revocation or suspension applies to `identity`.
-using RevocationCheck = std::function<bool(const Identity& identity)>;
+// Applies its amendment to `identity`, and returns true if a signed revocation or suspension applies to it.
+using RevocationCheck = std::function<bool(Identity& identity)>;
 
 // Returns true if the network has `feed`, although this gateway may have missed the reload that added it.
 using FeedCheck = std::function<bool(const std::string& feed, WallTime now)>;

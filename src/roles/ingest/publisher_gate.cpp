@@ -134,7 +134,9 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (new_request->send_time < request_time_) return;
     request_time_ = new_request->send_time;
     const bool has_left_term = request.term.number > 0 && new_request->term.publisher_id != request.term.publisher_id;
-    if (link && (new_request->is_standby || has_left_term)) return close();
+    // An amendment may have ended its rights. It then dials again, and is told why.
+    const bool has_lost_rights = connection->get_peer().amendment && check_rights(now, *this, request.feed);
+    if (link && (new_request->is_standby || has_left_term || has_lost_rights)) return close();
     if (link) {
       update_request(now, *new_request);
     } else {
@@ -430,14 +432,22 @@ void PublisherGate::read_missing_tail(const std::string& feed_name, PredecessorE
     end.tail = read_stream_tail(*epoch, end.end);
 }
 
+std::optional<Verdict> PublisherGate::check_rights(Instant now, const Session& session, const std::string& feed) {
+  const Identity& identity = session.connection->get_peer();
+  if (!matches_feed(identity.grant.publish_feeds, feed)) return Verdict{Decision::kRefused, "forbidden"};
+  const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
+  if (time_to_start > 0s) return Verdict{Decision::kRefused, "grant_not_started", time_to_start};
+  return std::nullopt;
+}
+
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
   const Identity& identity = session.connection->get_peer();
-  if (!matches_feed(identity.grant.publish_feeds, request.feed)) return {Decision::kRefused, "forbidden"};
+  const std::optional<Verdict> refusal = check_rights(now, session, request.feed);
+  if (refusal && refusal->is_final_refusal()) return *refusal;
   const FeedConfig* feed = config_->find_feed(request.feed);
   if (feed == nullptr) return {Decision::kRefused, "unknown_feed"};
   if (feed->venue != venue_ || !identity.grant.covers_venue(feed->venue)) return {Decision::kRefused, "wrong_venue"};
-  const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
-  if (time_to_start > 0s) return {Decision::kRefused, "grant_not_started", time_to_start};
+  if (refusal) return *refusal;
 
   session.successor_start = views_.get_succession(request.feed).find_successor_start(now, request);
   if (may_drain(now, session)) {

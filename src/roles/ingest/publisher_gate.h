@@ -80,6 +80,7 @@ class PublisherGate {
   std::optional<Instant> find_predecessor_end(const PublishRequest& request);
   std::optional<LastPacket> find_predecessor(const PublishRequest& request);
   void read_missing_tail(const std::string& feed_name, PredecessorEnd& end) const;
+  static std::optional<Verdict> check_rights(Instant now, const Session& session, const std::string& feed);
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 
   std::string venue_;

@@ -24,7 +24,10 @@ constexpr size_t kMaxQueriesPerInterval = 64;
 class RevocationClient::Session final : public ConnectionHandler {
  public:
   Session(RevocationClient& client, Instant now, const NodeContact& node)
-      : queries_(client.queries_), node_name_(node.name), end_time_(now + kDialTimeout) {
+      : queries_(client.queries_),
+        batch_size_(client.batch_size_),
+        node_name_(node.name),
+        end_time_(now + kDialTimeout) {
     for (const RevocationQueryFrame& query : queries_) pending_indexes_.insert(query.query_index);
     connection_ = &client.endpoint_.dial(now, make_dial_options(node, 0), *this);
   }
@@ -68,6 +71,11 @@ class RevocationClient::Session final : public ConnectionHandler {
     RevocationList& list = connection_->get_environment().credentials.get_revocations();
     if (answer.entry && (answer.entry->get_subject() != query.subject || !list.add_entries({&*answer.entry, 1})))
       return;
+    if (query.amendment_version != 0 && answer.amendment_count < batch_size_) {
+      if (std::exchange(amendment_count_, answer.amendment_count) < answer.amendment_count)
+        end_time_ = now + kProgressTimeout;
+      return;
+    }
     if (query.entry && (!answer.entry || query.entry->supersedes(*answer.entry))) return;
     if (answer.has_unsigned_revocation && query.entry && query.entry->state == CertificateState::kResumed) {
       failure_ = Outcome::kOverridden;
@@ -82,6 +90,8 @@ class RevocationClient::Session final : public ConnectionHandler {
   }
 
   const std::vector<RevocationQueryFrame>& queries_;
+  const size_t batch_size_;
+  size_t amendment_count_ = 0;  // Of the batch, as the node has last reported.
   std::string node_name_;
   Connection* connection_ = nullptr;
   std::set<size_t> pending_indexes_;
@@ -92,10 +102,14 @@ class RevocationClient::Session final : public ConnectionHandler {
 };
 
 RevocationClient::RevocationClient(const Environment& environment, const std::vector<NodeContact>& nodes,
-                                   const std::vector<std::string>& subjects)
+                                   const std::vector<std::string>& subjects, std::optional<AmendmentBatch> batch)
     : endpoint_(environment) {
   for (const std::string& subject : subjects)
     queries_.push_back({queries_.size(), subject, environment.credentials.get_revocations().find_entry(subject)});
+  if (batch) {
+    queries_.push_back({.query_index = queries_.size(), .amendment_version = batch->version});
+    batch_size_ = batch->count;
+  }
   for (const NodeContact& node : nodes) sessions_.emplace_back(*this, environment.start_time, node);
 }
 

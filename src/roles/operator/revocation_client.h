@@ -23,8 +23,14 @@ class RevocationClient final : public Node {
     kConfirmed,    // For each subject, it has this client's entry or a newer one in force and on its disk.
   };
 
+  // The amendments of one import, which are too many for a query each.
+  struct AmendmentBatch {
+    uint64_t version = 0;
+    size_t count = 0;
+  };
+
   RevocationClient(const Environment& environment, const std::vector<NodeContact>& nodes,
-                   const std::vector<std::string>& subjects);
+                   const std::vector<std::string>& subjects, std::optional<AmendmentBatch> batch = {});
   ~RevocationClient() override;
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
@@ -38,6 +44,7 @@ class RevocationClient final : public Node {
   class Session;
 
   std::vector<RevocationQueryFrame> queries_;
+  size_t batch_size_ = 0;
   Endpoint endpoint_;
   std::list<Session> sessions_;
 };

@@ -110,7 +110,7 @@ Result<uint64_t> FeedStamper::admit_input(Instant now, PublisherInput& input) {
 }
 
 bool FeedStamper::is_before_grant(Instant arrival_time) const {
-  const Identity& identity = environment_.credentials.get_identity();
+  const Identity& identity = identity_.get();
   const WallTime timestamp = epoch_.get_timestamp(arrival_time);
   // A host clock that far before the issue of the certificate is wrong. The timestamps will be corrected.
   const bool is_clock_wrong =
@@ -406,7 +406,7 @@ void FeedStamper::discard_superseded_packets(Instant time) {
 
 void FeedStamper::record_air_time(Instant first_time, Instant last_time) {
   const Instant begin = std::max(first_time - feed_.get_parameters().delay, live_start_time_);
-  const WallTime not_before = environment_.credentials.get_identity().grant.not_before;
+  const WallTime not_before = identity_.get().grant.not_before;
   for (const auto& epoch : feed_.get_epochs()) {
     publication_->epochs[epoch->get_id()].air_time.add(std::max(to_timestamp(*epoch, begin), not_before),
                                                        to_timestamp(*epoch, last_time));

@@ -4,6 +4,7 @@
 #include "core/base/random.h"
 #include "core/base/rtp_sequence.h"
 #include "core/base/token_bucket.h"
+#include "core/security/rights.h"
 #include "roles/protocol/epoch_limiter.h"
 #include "roles/protocol/handover.h"
 #include "roles/protocol/publish_messages.h"
@@ -116,6 +117,7 @@ class FeedStamper {
   void end_epoch_at_overflow(Instant now, Instant resume_time);
 
   const Environment& environment_;
+  AmendedIdentity identity_{environment_.credentials};
   const PublisherOptions& options_;
   Random& random_;
   const std::shared_ptr<PublicationState> publication_;

@@ -5,11 +5,12 @@
 namespace feedrelay {
 namespace {
 
-// Ingests that have disagreed for this long have different configurations.
+// Ingests that have disagreed for this long have different configurations or amendments.
 constexpr Duration kMinDisagreementTime = 1s;
 
 bool depends_on_configuration(const Verdict& refusal) {
-  return refusal.reason == "unknown_feed" || refusal.reason == "wrong_venue" || refusal.reason == "untrusted";
+  return refusal.reason == "unknown_feed" || refusal.reason == "wrong_venue" || refusal.reason == "untrusted" ||
+         refusal.reason == "forbidden";
 }
 
 }  // namespace

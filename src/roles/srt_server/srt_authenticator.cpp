@@ -22,10 +22,11 @@ SrtLoginResult SrtAuthenticator::authenticate(WallTime time, const SrtLogin& log
   using Preference = std::tuple<bool, bool, bool, WallTime>;
   std::multimap<Preference, std::shared_ptr<const SrtGrant>, std::greater<>> candidates;
   for (const auto& grant : grants) {
-    const Identity& identity = grant->credentials.get_identity();
-    candidates.emplace(Preference{is_valid(time, identity), matches_feed(identity.grant.subscribe_feeds, login.feed),
-                                  identity.grant.not_before <= time, identity.issue_time},
-                       grant);
+    const Identity identity = get_identity(*grant);
+    const std::optional<Period> period = find_period(identity, login.feed, FeedUse::kLive, time);
+    candidates.emplace(
+        Preference{is_valid(time, identity), period.has_value(), period && period->start <= time, identity.issue_time},
+        grant);
   }
   size_t attempt_count = 0;
   for (const auto& [preference, grant] : candidates) {
@@ -59,11 +60,13 @@ SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin&
   std::vector<std::shared_ptr<const SrtGrant>> grants = list_grants(login.holder);
   if (grants.empty() && has_any_grant) return tl::unexpected(SrtRefusal{SrtRejection::kUnauthorized, "unknown_holder"});
   std::erase_if(grants, [&](const auto& grant) {
-    const Identity& identity = grant->credentials.get_identity();
-    return !is_valid(time, identity) || !matches_feed(identity.grant.subscribe_feeds, login.feed);
+    const Identity identity = get_identity(*grant);
+    return !is_valid(time, identity) || !find_period(identity, login.feed, FeedUse::kLive, time);
   });
   if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, std::string(kNoGrantReason)});
-  std::erase_if(grants, [&](const auto& grant) { return grant->credentials.get_identity().grant.not_before > time; });
+  std::erase_if(grants, [&](const auto& grant) {
+    return find_period(get_identity(*grant), login.feed, FeedUse::kLive, time).value_or(Period{}).start > time;
+  });
   if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, "grant_not_started"});
   SrtAuthentication result{
       *std::ranges::min_element(grants, {},
@@ -71,6 +74,10 @@ SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin&
       login.output_keys};
   if (!result.keys && !output.passphrase.empty()) result.keys = SrtKeys::generate(output.passphrase, output.key_bytes);
   return result;
+}
+
+Identity SrtAuthenticator::get_identity(const SrtGrant& grant) const {
+  return edge_.get_revocations().get_amended_identity(grant.credentials.get_identity());
 }
 
 bool SrtAuthenticator::is_valid(WallTime time, const Identity& identity) const {

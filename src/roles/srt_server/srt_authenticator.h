@@ -46,6 +46,8 @@ class SrtAuthenticator {
  private:
   std::vector<std::shared_ptr<const SrtGrant>> list_grants(const std::string& holder);
   SrtLoginResult authorize_output(WallTime time, const SrtLogin& login, const OutputConfig& output);
+  // With its amendment.
+  Identity get_identity(const SrtGrant& grant) const;
   bool is_valid(WallTime time, const Identity& identity) const;
 
   Credentials edge_;

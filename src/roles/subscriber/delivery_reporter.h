@@ -73,6 +73,8 @@ class DeliveryReporter final : public SuspensionListener {
   void note_report_sent(Instant now);
   // Call it at a final refusal, before take_backlog.
   void discard_spans_after_rejection();
+  // The losses so far belong to an earlier subscription with the same listener.
+  void skip_output_losses() { counted_losses_ = listener_.get_output_losses(); }
   // Returns every unacknowledged span as if the subscription ended now, if it was accepted. Call it before
   // take_backlog.
   std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time) const;

@@ -11,6 +11,7 @@
 #include "core/base/prefetch.h"
 #include "core/base/random.h"
 #include "core/feed/release_buffer.h"
+#include "core/security/rights.h"
 #include "roles/subscriber/demand_meter.h"
 #include "transport/connection/dial_options.h"
 #include "transport/link/link_receiver.h"
@@ -77,10 +78,26 @@ class Subscriber::State final : public SubscriberHost {
                         options.aligns_releases),
         scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
+        options_(options),
+        identity_(environment.credentials),
         selector_(options.pinned_edge
                       ? create_pinned_edge_selector(environment, *options.pinned_edge, options.feed, *this)
                       : create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
     if (options.site) site_.emplace(std::move(options.site), options.rank);
+  }
+
+  // A subscription ends with its window. Its successor waits for the next one, and has its own delivery record.
+  bool has_window_ended() const { return has_window_ended_ && !is_closed_; }
+
+  std::unique_ptr<State> create_successor(Instant now) {
+    for (const auto& peer : peers_) disconnect(peer->id);
+    site_.reset();
+    environment_.seed = random_.draw_bits();
+    auto successor = std::make_unique<State>(environment_, options_, listener_);
+    successor->resender_ = std::move(resender_);
+    successor->reporter_.skip_output_losses();
+    successor->review_time_ = now;
+    return successor;
   }
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -115,6 +132,7 @@ class Subscriber::State final : public SubscriberHost {
   void prefetch_packets() const { release_buffer_.prefetch_packets(); }
 
   void set_rank(size_t rank) {
+    options_.rank = rank;
     if (site_) site_->set_rank(rank);
   }
 
@@ -122,6 +140,7 @@ class Subscriber::State final : public SubscriberHost {
 
   void replace_gateways(Instant now, std::vector<NodeContact> gateways) {
     if (is_closed_ || is_refused_) return;
+    options_.gateways = gateways;
     selector_->replace_gateways(now, std::move(gateways));
     review_time_ = now;
   }
@@ -137,6 +156,7 @@ class Subscriber::State final : public SubscriberHost {
       detach(*peer);
     }
     environment_.credentials = std::move(credentials);
+    identity_ = AmendedIdentity(environment_.credentials);
     environment_.seed = random_.draw_bits();
     endpoint_.emplace(environment_);
     for (const PeerId id : lost_peers) selector_->remove_peer(now, id, CloseReason::kClosedByPeer);
@@ -330,19 +350,26 @@ class Subscriber::State final : public SubscriberHost {
 
   void report_verdict(Instant now, const Verdict& verdict) override {
     // The selector then disconnects the edges.
-    if (verdict.is_final_refusal()) {
+    if (has_window_ended_) return;
+    has_window_ended_ = acceptance_time_ && verdict.decision == Decision::kRefused && !verdict.is_final_refusal();
+    if (verdict.is_final_refusal() || has_window_ended_) {
       is_refused_ = true;
       listener_.write_released_packets(now);
       reporter_.discard_spans_after_rejection();
       send_final_report();
     }
-    listener_.on_verdict(now, verdict);
+    // The successor reports the same refusal.
+    if (!has_window_ended_) listener_.on_verdict(now, verdict);
   }
 
-  // The wall clock may be stepped at any time.
+  // The wall clock may be stepped, and the expiry amended, at any time.
   bool is_grant_expiring(Instant now) {
-    if (now >= expiry_check_time_) {
-      const Duration remaining = environment_.credentials.get_identity().expiry - environment_.get_wall_time(now);
+    if (now >= std::min(expiry_check_time_, stop_time_)) {
+      const WallTime expiry = identity_.get().expiry;
+      const WallTime time = environment_.get_wall_time(now);
+      first_check_time_ = std::min(first_check_time_, time);
+      // An edge that has accepted a later subscription has an amendment, which is on its way.
+      const Duration remaining = expiry > first_check_time_ ? expiry - time : 1h;
       stop_time_ = now + std::min<Duration>(remaining, 1h) - kExpiryLead;
       expiry_check_time_ = now + 1s;
     }
@@ -615,6 +642,10 @@ class Subscriber::State final : public SubscriberHost {
   bool keeps_source_ = false;
   bool is_closed_ = false;
   bool is_refused_ = false;  // The final report is sent, so nothing more may be released.
+  bool has_window_ended_ = false;
+  WallTime first_check_time_ = WallTime::max();  // Of the expiry.
+  SubscriberOptions options_;
+  AmendedIdentity identity_;
   std::unique_ptr<EdgeSelector> selector_;
 };
 
@@ -637,7 +668,11 @@ void Subscriber::add_unsent_report(UnsentReport report) { state_->get_resender()
 void Subscriber::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);
 }
-Instant Subscriber::poll(Instant now) { return state_->poll(now); }
+Instant Subscriber::poll(Instant now) {
+  if (state_->has_window_ended()) state_ = state_->create_successor(now);
+  const Instant deadline = state_->poll(now);
+  return state_->has_window_ended() ? now : deadline;
+}
 void Subscriber::prefetch_state() const { prefetch_object(*state_); }
 void Subscriber::prefetch_epochs() const {
   for (const auto& epoch : state_->get_feed().get_epochs()) prefetch_object(*epoch);

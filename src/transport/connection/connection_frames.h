@@ -98,15 +98,19 @@ struct DelegationAcknowledgementFrame {
   void visit_fields(Visitor& /*visit*/) {}
 };
 
+// With its headers, such a frame passes a path with an MTU of 576. A larger one is sent in parts.
+inline constexpr size_t kMaxRevocationFrameBytes = 490;
+
 // The entries of one range of the sender's list that the peer is to be sent.
 struct RevocationFrame {
   static constexpr uint8_t kType = 16;
   SequenceRange range;
   bool is_last = false;  // The peer has acknowledged all the rest of the list.
   std::vector<Revocation> entries;
+  bool is_bulk = false;  // See revocation_sender.h.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(range, is_last, entries);
+    visit(range, is_last, entries, is_bulk);
   }
 };
 
@@ -115,9 +119,11 @@ struct RevocationAcknowledgementFrame {
   SequenceRange range;
   bool is_last = false;
   uint64_t digest = 0;  // Of the list of this frame's sender.
+  bool had_new_entry = false;
+  bool has_other_source = false;  // Another peer's bulk transfer to this frame's sender is in progress.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(range, is_last, digest);
+    visit(range, is_last, digest, had_new_entry, has_other_source);
   }
 };
 
@@ -127,9 +133,10 @@ struct RevocationQueryFrame {
   size_t query_index = 0;
   std::string subject;
   std::optional<Revocation> entry;
+  uint64_t amendment_version = 0;  // If set, the question is how many amendments have this version.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(query_index, subject, entry);
+    visit(query_index, subject, entry, amendment_version);
   }
 };
 
@@ -139,9 +146,23 @@ struct RevocationAnswerFrame {
   std::optional<Revocation> entry;
   StorageState storage_state{};
   bool has_unsigned_revocation = false;  // In the node's network.toml.
+  size_t amendment_count = 0;
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(query_index, entry, storage_state, has_unsigned_revocation);
+    visit(query_index, entry, storage_state, has_unsigned_revocation, amendment_count);
+  }
+};
+
+// Of one of the four frames above.
+struct FramePart {
+  static constexpr uint8_t kType = 20;
+  uint64_t frame_hash = 0;
+  size_t index = 0;
+  size_t count = 0;
+  Buffer bytes;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(frame_hash, index, count, bytes);
   }
 };
 

@@ -70,8 +70,7 @@ void ConnectionTable::advance_deadline(ConnectionId local_id, Instant deadline) 
 }
 
 void ConnectionTable::poll(Instant now) {
-  const size_t revocation_count = environment_.credentials.get_revocations().get_size();
-  if (std::exchange(revocation_count_, revocation_count) != revocation_count) wake_established_connections(now);
+  if (revocation_count_ != environment_.credentials.get_revocations().get_size()) wake_affected_connections(now);
   // Each connection either closes or moves its deadline past `now`.
   while (get_deadline() <= now) find_connection(deadlines_.begin()->second)->poll(now);
   removed_connections_.clear();
@@ -106,6 +105,18 @@ void ConnectionTable::wake_established_connections(Instant now) {
   }
 }
 
+// An import changes the list a hundred times, and concerns few of an edge's subscribers each time.
+void ConnectionTable::wake_affected_connections(Instant now) {
+  const RevocationList::Changes changes = environment_.credentials.get_revocations().get_changes(revocation_count_);
+  revocation_count_ = changes.size;
+  if (changes.has_state_change) return wake_established_connections(now);
+  for (const auto& [local_id, entry] : entries_) {
+    const Identity& peer = entry.connection->get_peer();
+    if (entry.connection->is_established() && (peer.is_node || changes.amended_serials.contains(peer.serial)))
+      set_deadline(local_id, now);
+  }
+}
+
 bool ConnectionTable::has_unsigned_revocation(const std::string& serial) const {
   return std::binary_search(revoked_serials_.begin(), revoked_serials_.end(), serial);
 }
@@ -122,7 +133,9 @@ bool ConnectionTable::is_issuer_revoked(const Identity& issuer) const {
 
 tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {
   if (is_revoked(peer)) return tl::unexpected(CloseReason::kRevoked);
-  const WallTime expiry = std::min(peer.expiry, environment_.credentials.get_identity().expiry);
+  // A client leaves its own expiry to the node, which may have an amendment that postpones it.
+  const Identity& self = environment_.credentials.get_identity();
+  const WallTime expiry = self.is_node ? std::min(peer.expiry, self.expiry) : peer.expiry;
   const WallTime wall_time = environment_.get_wall_time(now);
   if (expiry <= wall_time) return tl::unexpected(CloseReason::kExpired);
   // The wall clock may be stepped past the expiry at any time.

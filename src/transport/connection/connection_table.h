@@ -80,6 +80,7 @@ class ConnectionTable {
   };
 
   void wake_established_connections(Instant now);
+  void wake_affected_connections(Instant now);
 
   Environment environment_;
   Duration idle_timeout_;

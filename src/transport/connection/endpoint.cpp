@@ -168,7 +168,9 @@ void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials
 
 bool Endpoint::is_revoked_or_expired(Instant now, const Identity& peer) const {
   const ConnectionTable& table = state_->get_table();
-  return table.is_revoked(peer) || peer.expiry <= table.get_environment().get_wall_time(now);
+  const Environment& environment = table.get_environment();
+  return table.is_revoked(peer) ||
+         environment.credentials.get_revocations().get_amended_identity(peer).expiry <= environment.get_wall_time(now);
 }
 
 void Endpoint::send_last_message(Bytes message) { state_->get_table().send_last_message(message); }

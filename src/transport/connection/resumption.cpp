@@ -72,7 +72,11 @@ Block derive_root_key(const Credentials& credentials) {
 std::optional<ResumptionTicket> issue_ticket(const Identity& issuer, const Identity& node, const Block& key,
                                              const Identity& dialler, WallTime now) {
   const Block secret = generate_secret_block();
-  const Buffer content = encode_message(TokenContent{dialler, secret, now + kTicketLifetime});
+  TokenContent token_content{dialler, secret, now + kTicketLifetime};
+  // The feeds of all windows would let a node that lacks the amendment serve them at any time.
+  if (Grant& grant = token_content.dialler.grant; dialler.amendment)
+    grant.publish_feeds = grant.subscribe_feeds = grant.replay_feeds = {};
+  const Buffer content = encode_message(token_content);
   Token token{issuer, Buffer(kControlHeaderBytes + content.size() + kTagBytes)};
   ControlCipher(key).seal({.counter = load_integer<uint64_t>(generate_secret_block().data())}, content,
                           token.sealed_content.data());

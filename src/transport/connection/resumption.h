@@ -23,10 +23,11 @@ void visit_certificate_time(Visitor& visit, WallTime& time) {
   if constexpr (std::is_same_v<Visitor, MessageReader>) time = WallTime{Duration{count}};
 }
 
-// Serializes an Identity. The structured bindings fail to compile once Identity or Grant has another field.
+// Serializes an Identity without its amendment, which each node has from its own list.
+// The structured bindings fail to compile once Identity or Grant has another field.
 template <class Visitor>
 void visit_identity(Visitor& visit, Identity& identity) {
-  auto& [name, is_node, grant, serial, expiry, issue_time, token] = identity;
+  auto& [name, is_node, grant, serial, expiry, issue_time, token, amendment] = identity;
   auto& [publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue, not_before,
          is_start_implicit] = grant;
   visit(name, is_node, serial, publish_feeds, subscribe_feeds, replay_feeds, priority, max_subscriptions, region, venue,

@@ -276,6 +276,7 @@ void SecureConnection::poll(Instant now) {
     deadline = handshake_->get_deadline();
   }
   if (is_established()) {
+    get_revocations().apply_amendment(peer_);
     const auto validity = table_.check_certificates(now, peer_);
     if (!validity) return fail(now, validity.error());
     // The peer may be an impostor. If it is not, it connects again with its certificate.

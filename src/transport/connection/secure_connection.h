@@ -15,6 +15,7 @@
 #include "transport/connection/connection_table.h"
 #include "transport/connection/datagram_parts.h"
 #include "transport/connection/dial_handshake.h"
+#include "transport/connection/frame_assembler.h"
 #include "transport/connection/handshake_acceptor.h"
 #include "transport/connection/path_mtu.h"
 #include "transport/connection/revocation_sender.h"
@@ -143,6 +144,7 @@ class SecureConnection final : public Connection {
 
   Instant poll_revocations(Instant now);
   // Returns false if `frame` is of another type.
+  void send_revocation_frame(Buffer frame, bool is_bulk);
   bool receive_revocation_frame(Instant now, Bytes frame);
   void receive_revocations(Instant now, const RevocationFrame& frame);
   void answer_revocation_query(Instant now, const RevocationQueryFrame& query);
@@ -179,6 +181,7 @@ class SecureConnection final : public Connection {
   Identity peer_;
   std::unique_ptr<Identity> issuer_;  // As in Resumption.
   RevocationSender revocation_sender_;
+  std::unique_ptr<FrameAssembler> frame_assembler_;  // Null until a part arrives.
   std::unique_ptr<PartJoiner> part_joiner_;
   // Null until media input is enabled.
   std::unique_ptr<TagList> tag_list_;

@@ -270,8 +270,9 @@ TEST_F(ConnectionTest, ExpiryClosesAnEstablishedConnection) {
   TestEndpoint other(network, {make_test_address(5)},
                      issue_credentials({.name = "other", .expiry = kTestStartWallTime + 7s}));
   const RecordingHandler& other_dialler = other.dial(server);
-  ASSERT_TRUE(network.run_until([&] { return other_dialler.close_reason.has_value(); }));
+  ASSERT_TRUE(network.run_until([&] { return !server.accepted.empty() && server.accepted.back().close_reason; }));
   EXPECT_EQ(network.get_time(), Instant{7s});
+  run_one_way();
   EXPECT_EQ(other_dialler.close_reason, CloseReason::kExpired);
   EXPECT_EQ(server.accepted.back().close_reason, CloseReason::kExpired);
 }

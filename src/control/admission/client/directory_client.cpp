@@ -185,8 +185,8 @@ std::optional<PlacementReply> DirectoryClient::receive_reply(Instant now, PeerId
   Gateway* gateway = find_gateway(peer);
   std::optional<PlacementReply> reply = decode_message<PlacementReply>(message);
   if (gateway == nullptr || !request_ || !reply || reply->sequence != sequence_) return std::nullopt;
-  // Only the grant decides `forbidden`. The other final reasons depend on the gateway's configuration.
-  if (reply->verdict.is_final_refusal() && reply->verdict.reason != get_reason_name(Denial::kForbidden)) {
+  // The gateway may have missed a reload or an amendment.
+  if (reply->verdict.is_final_refusal()) {
     disconnect_gateway(*gateway);
     hedge_time_ = now;
     record_refusal(now, *gateway, std::move(reply->verdict.reason));

@@ -117,6 +117,18 @@ class Selector final : public EdgeSelector {
     host_.report_verdict(now, verdict);
   }
 
+  // Either a gateway or an edge may have missed an amendment.
+  bool has_window_ended(const Verdict& verdict) {
+    return verdict.reason == get_reason_name(Denial::kGrantNotStarted) && has_edge_refused_ &&
+           !has_contradicting_edge();
+  }
+
+  bool has_contradicting_edge() {
+    return pool_.find_session(0, [](const EdgeSession& session) {
+      return session.is_confirmed && !session.is_silent && !is_outside_rights(session.denial);
+    }) != nullptr;
+  }
+
   void handle_placement(Instant now, PlacementReply reply) {
     const Verdict& verdict = reply.verdict;
     spdlog::debug("the directory names {} edges", reply.edges.size());
@@ -125,7 +137,7 @@ class Selector final : public EdgeSelector {
       if (!pool_.is_accepted()) pool_.set_round_trip(directory_.get_round_trip());
       edge_silence_start_ = std::min(edge_silence_start_, now);
       search_.add_candidates(now, std::move(reply.edges));
-    } else if (verdict.decision <= Decision::kRefused && (!pool_.is_accepted() || verdict.is_final_refusal())) {
+    } else if (verdict.decision <= Decision::kRefused && (!pool_.is_accepted() || has_window_ended(verdict))) {
       edge_silence_start_ = kNever;
       report_verdict(now, verdict);
     }
@@ -135,7 +147,8 @@ class Selector final : public EdgeSelector {
   void handle_claim_reply(Instant now, EdgeSession& session) {
     const Denial denial = session.denial;
     if (pool_.is_accepted()) {
-      has_edge_refused_ = is_final(denial);
+      if (is_outside_rights(denial) && !has_edge_refused_) search_.ask_directory(now);
+      has_edge_refused_ = is_outside_rights(denial);
       if (session.kind != ClaimKind::kMove) return;
       if (denial == Denial::kNone) return pool_.move_to_front(session);
       session.set_kind(now, ClaimKind::kStandby);
@@ -183,11 +196,7 @@ class Selector final : public EdgeSelector {
   // subscription, so their silence is no agreement unless every gateway refuses.
   bool is_conclusive(const DirectoryClient::Refusal& refusal) {
     if (!pool_.is_accepted()) return refusal.is_uncontradicted;
-    const auto is_contradicting = [](const EdgeSession& session) {
-      return session.is_confirmed && !session.is_silent && !is_final(session.denial);
-    };
-    return pool_.find_session(0, is_contradicting) == nullptr &&
-           (refusal.is_unanimous || (refusal.is_uncontradicted && has_edge_refused_));
+    return !has_contradicting_edge() && (refusal.is_unanimous || (refusal.is_uncontradicted && has_edge_refused_));
   }
 
   // A denial that the next edge does not repeat is part of an ordinary failover.

@@ -38,7 +38,7 @@ class PinnedSelector final : public EdgeSelector {
     if (!reply || is_finished_) return;
     if (!reply->ticket.empty()) claim_.ticket_expiry = reply->ticket_expiry;
     send_time_ = now + (reply->denial == Denial::kNone ? kRenewalInterval : kRetryInterval);
-    if (is_final(reply->denial)) return refuse(now, get_reason_name(reply->denial));
+    if (is_outside_rights(reply->denial)) return refuse(now, get_reason_name(reply->denial));
     if (is_accepted_) {
       suspension_ = reply->suspension != Denial::kNone ? reply->suspension : reply->denial;
       claim_.is_suspended = suspension_ != Denial::kNone;

@@ -14,6 +14,7 @@
 #include "control/admission/protocol/admission_service.h"
 #include "control/admission/protocol/region_clock.h"
 #include "control/admission/protocol/waiting_list.h"
+#include "core/security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -344,7 +345,9 @@ class Directory final : public RelayAdmissionService {
     const bool is_repeated = request.sequence == client.request.sequence;
     if (is_repeated && now - client.request_time < kCopyWindow) return;
     client.request_time = now;
-    if (is_repeated) return send_reply(client);
+    // A queued request is repeated once a second, and an amendment makes it a new one.
+    const bool is_amended = environment_.credentials.get_revocations().apply_amendment(client.identity);
+    if (is_repeated && !is_amended) return send_reply(client);
     leave_queue(client);
     client.request = std::move(request);
     if (client.request.is_failover) waiting_list_.remove_request(client.peer);

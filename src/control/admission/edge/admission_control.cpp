@@ -9,6 +9,7 @@
 #include "control/admission/edge/load_shedder.h"
 #include "control/admission/protocol/admission_service.h"
 #include "control/admission/protocol/region_clock.h"
+#include "core/security/revocation_list.h"
 
 namespace feedrelay {
 namespace {
@@ -126,6 +127,7 @@ class AdmissionControl final : public RelayAdmissionService {
   void review_gateways() override { reporter_.schedule_report(kEdgeReportInterval); }
 
   Instant poll(Instant now) override {
+    review_rights(now);
     if (now >= get_deadline() || (now - sample_time_ >= kLoadSampleInterval && !clients_.empty())) {
       sample_load(now);
       expire_claims(now);
@@ -214,17 +216,49 @@ class AdmissionControl final : public RelayAdmissionService {
             shedder_.can_displace(client.get_rank()));
   }
 
+  // Applies an amendment to what `client` holds. Returns false, after a denial, if its rights do not cover its claim.
+  bool enforce_rights(Instant now, Client& client) {
+    const WallTime time = environment_.get_wall_time(now);
+    const bool is_amended = environment_.credentials.get_revocations().apply_amendment(client.identity);
+    if (const Denial denial = check_grant(*config_, client.identity, client.claim.feed, node_.region, time);
+        denial != Denial::kNone) {
+      release_claim(client);
+      if (client.is_connected) send_reply(now, client, denial);
+      return false;
+    }
+    if (client.identity.amendment) {
+      const std::optional<Period> period = find_period(client.identity, client.claim.feed, FeedUse::kLive, time);
+      rights_end_ = std::min(rights_end_, period.value_or(Period{}).end);
+    }
+    if (is_amended && client.held_kind != ClaimKind::kStandby) {
+      send_notice(client);
+      update_rank(client);
+    }
+    return true;
+  }
+
+  void review_rights(Instant now) {
+    const RevocationList& list = environment_.credentials.get_revocations();
+    const bool has_window_ended = rights_end_ != WallTime::max() && environment_.get_wall_time(now) >= rights_end_;
+    if (!has_window_ended && list.get_size() == list_size_) return;
+    const RevocationList::Changes changes = list.get_changes(list_size_);
+    list_size_ = changes.size;
+    if (has_window_ended) rights_end_ = WallTime::max();
+    for (auto& [peer, client] : clients_) {
+      const bool is_affected =
+          (has_window_ended && client.identity.amendment) || changes.amended_serials.contains(client.identity.serial);
+      if (is_affected && (client.held_kind != ClaimKind::kStandby || client.request_id != 0))
+        enforce_rights(now, client);
+    }
+  }
+
   void handle_claim(Instant now, Client& client, Claim claim) {
     if (claim.sequence < client.claim.sequence) return;
     const Buffer ticket = std::move(claim.ticket);
     client.claim = std::move(claim);
     client.claim_time = now;
     if (client.is_silent) set_silent(client, false);
-    if (const Denial denial =
-            check_grant(*config_, client.identity, client.claim.feed, node_.region, environment_.get_wall_time(now));
-        denial != Denial::kNone) {
-      return send_reply(now, client, denial);
-    }
+    if (!enforce_rights(now, client)) return;
     if (!tickets_.verify_ticket(now, client, ticket, node_.region, *config_)) ++status_.invalid_tickets;
     if (is_subscribed(client) || tickets_.is_admitted(now, client)) {
       send_reply(now, client, apply_admitted_claim(now, client));
@@ -461,22 +495,26 @@ class AdmissionControl final : public RelayAdmissionService {
     } else if (previous_kind == ClaimKind::kStandby) {
       subscriptions_[client.get_subscription_key()] = &client;
     }
-    if (const std::optional<LoadShedder::Key> key = std::exchange(client.service_key, std::nullopt)) {
-      shedder_.remove_subscription(*key);
-      displacement_order_.remove_claim(*key);
-    }
-    if (kind == ClaimKind::kPrimary) {
-      client.service_key = {client.get_rank(), client.peer};
-      shedder_.add_subscription(*client.service_key, get_feed_key(client.claim.feed), get_bitrate(client));
-      displacement_order_.add_claim(*client.service_key, client.is_silent, get_bitrate(client));
-    }
-    update_service_terms(client);
+    update_rank(client);
     for (const auto& [counted_kind, counts] :
          {std::pair(ClaimKind::kPrimary, &feed_counts_), std::pair(ClaimKind::kWaiting, &waiting_counts_)}) {
       if (kind != counted_kind && previous_kind != counted_kind) continue;
       add_to_count(*counts, client.claim.feed, kind == counted_kind ? 1 : -1);
       update_load();
     }
+  }
+
+  void update_rank(Client& client) {
+    if (const std::optional<LoadShedder::Key> key = std::exchange(client.service_key, std::nullopt)) {
+      shedder_.remove_subscription(*key);
+      displacement_order_.remove_claim(*key);
+    }
+    if (client.held_kind == ClaimKind::kPrimary) {
+      client.service_key = {client.get_rank(), client.peer};
+      shedder_.add_subscription(*client.service_key, get_feed_key(client.claim.feed), get_bitrate(client));
+      displacement_order_.add_claim(*client.service_key, client.is_silent, get_bitrate(client));
+    }
+    update_service_terms(client);
   }
 
   // A repair claim is outside every budget, so it gets only spare capacity.
@@ -646,6 +684,8 @@ class AdmissionControl final : public RelayAdmissionService {
   uint32_t subscription_count_ = 0;
   DataRate load_;
   DataRate feed_load_;
+  size_t list_size_ = 0;                   // Of the revocation list, at the last review of rights.
+  WallTime rights_end_ = WallTime::max();  // No window of a client that holds a claim ends earlier.
   Instant lease_scan_time_ = kLongAgo;
   Instant sample_time_ = kLongAgo;
   bool was_saturated_ = false;           // At sample_time_.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/security/rights.h"
 #include "core/wire/packet.h"
 
 namespace feedrelay {
@@ -59,6 +60,8 @@ bool is_final(Denial denial) {
   return denial == Denial::kForbidden || denial == Denial::kUnknownFeed || denial == Denial::kWrongRegion;
 }
 
+bool is_outside_rights(Denial denial) { return is_final(denial) || denial == Denial::kGrantNotStarted; }
+
 bool is_regional(Denial denial) {
   return denial == Denial::kSubscriptionLimit || denial == Denial::kRegionFull ||
          denial == Denial::kCapacityUnconfirmed || denial == Denial::kHigherPriorityWaiting ||
@@ -80,9 +83,10 @@ Denial check_grant(const NetworkConfig& config, const Identity& client, std::str
   if (client.is_node || !matches_feed(client.grant.subscribe_feeds, feed)) return Denial::kForbidden;
   if (!client.grant.covers_region(region)) return Denial::kWrongRegion;
   if (config.find_feed(feed) == nullptr) return Denial::kUnknownFeed;
+  const std::optional<Period> period = find_period(client, feed, FeedUse::kLive, time);
+  if (!period) return Denial::kForbidden;
   // An edge holds packets for one delay, so until then it could send some that were stamped before the start.
-  const bool has_start = client.grant.not_before != WallTime{} && !client.grant.is_start_implicit;
-  return has_start && time < client.grant.not_before + config.delay ? Denial::kGrantNotStarted : Denial::kNone;
+  return period->start != WallTime{} && time < period->start + config.delay ? Denial::kGrantNotStarted : Denial::kNone;
 }
 
 const NodeConfig* find_regional_node(const NetworkConfig& config, std::string_view own_name, const Identity& identity,

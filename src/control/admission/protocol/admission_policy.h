@@ -64,6 +64,8 @@ DataRate get_excess_load(DataRate uplink_rate, DataRate load, DataRate bitrate);
 
 std::string_view get_reason_name(Denial denial);
 bool is_final(Denial denial);
+// A final denial, or one until the next window. Either ends a running subscription.
+bool is_outside_rights(Denial denial);
 // True if every edge of the region would give the same answer.
 bool is_regional(Denial denial);
 // True for the reasons for which an edge may also suspend a subscription.

@@ -1,0 +1,1 @@
+add_module(grants feedrelay_admin absl::strings absl::time)
