@@ -193,6 +193,21 @@ def test_the_list_of_gaps_has_pages(browser, network):
     assert "401–450 of 450" in read_texts(browser, "#gaps .pager")[0]
 
 
+def test_a_phone_shows_the_cause_and_duration_of_a_gap_without_a_sideways_scroll(browser, network):
+    set_screen_width(browser, 360)
+    network.start_nodes("gateway-east")
+    open_dashboard(browser, network)
+    gap = {"start": "2027-06-11T18:00:00.000Z", "client": "x" * 64, "feed": "feed-0", "cause": "last_mile"}
+    gap.update(seconds=75, packets=12345, edge="edge-north-america-east-1", detail="both edges lose packets " * 3)
+    script = """const [view, gap] = arguments;
+        const report = {clients: [], events: [], event_count: 0, gap_count: 1, gaps: [gap]};
+        window.fetch = async (url) => Response.json(url === "network" ? view : report)"""
+    browser.execute_script(script, create_large_view(), gap)
+    wait_until(lambda: read_rows(browser, "#gaps"), "the gap is shown")
+    script = "return [...document.querySelectorAll('#gaps td')].map(cell => cell.getBoundingClientRect().right)"
+    assert 0 < max(browser.execute_script(script)) <= 360
+
+
 def test_the_node_table_has_pages(browser, network):
     show_view(browser, network, create_large_view())
     first_names = read_texts(browser, "#nodes td:first-child")
