@@ -88,7 +88,8 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
     const WallTime timestamp{source.frame_time.time_since_epoch() + environment_.get_start_offset()};
     const EpochId epoch = make_epoch_id(source.feed.get_name(), hash_text(source.feed.get_name()));
     for (size_t index = 0; index < kPacketsPerFrame; ++index, ++source.published_end)
-      builder_.add_sealed({epoch, source.published_end, timestamp, true}, create_payload(source.published_end), key_);
+      new_packets_.add_sealed({epoch, source.published_end, timestamp, true}, create_payload(source.published_end),
+                              key_);
     const uint64_t generation = get_key_generation(timestamp);
     source.feed.merge_epoch(now,
                             {.id = epoch,
@@ -97,10 +98,8 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
                              .clock_offset = environment_.get_start_offset(),
                              .keys = {{generation, key_}, {generation + 1, key_}}},
                             true);
-    std::array<const Packet*, kPacketsPerFrame> packets;
-    std::ranges::transform(builder_.finish_packets(), packets.begin(), &PacketRef::get);
-    source.feed.insert(now, packets);
-    builder_.clear();
+    source.feed.insert(now, new_packets_);
+    new_packets_.clear();
     // Later repairs would exceed kMaxLateness anyway.
     source.feed.find_epoch(epoch)->discard_before(timestamp - 2 * kMaxLateness);
     source.frame_time += kFrameInterval;
@@ -122,7 +121,7 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
   Environment environment_;
   Instant start_time_;
   MediaKey key_ = MediaKey::generate();
-  PacketBuilder builder_;
+  PacketList new_packets_;
   std::deque<Source> sources_;
   RelayWorker worker_;
 };

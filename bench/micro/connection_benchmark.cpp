@@ -214,11 +214,12 @@ BENCHMARK(measure_idle_poll)->Iterations(10'000'000);
 // What every hop pays for a packet.
 void measure_packet_parse(benchmark::State& state) {
   const Batch batch;
-  PacketBuilder builder;
+  PacketList packets;
+  std::vector<Block> digests(static_cast<size_t>(state.range(0)));
   while (state.KeepRunningBatch(state.range(0))) {
-    for (int64_t index = 0; index < state.range(0); ++index) builder.add_parsed(batch.packets[0]->get_body());
-    benchmark::DoNotOptimize(builder.finish_packets());
-    builder.clear();
+    for (int64_t index = 0; index < state.range(0); ++index) packets.add_parsed(batch.packets[0]->get_body());
+    Packet::collect_digests(packets.get_packets(), digests.data());
+    packets.clear();
   }
 }
 BENCHMARK(measure_packet_parse)->ArgName("run_length")->Arg(1)->Arg(6)->Arg(7)->Arg(16)->Arg(48);

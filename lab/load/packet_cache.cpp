@@ -21,7 +21,6 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
       evicted_packets_.push_back(std::exchange(entry, {PacketRef(new_packets_.add_parsed(body)), checksum}).packet);
     datagram.packet = entry.packet.get();
   }
-  new_packets_.finish_packets();
   new_packets_.clear();
   return datagrams_;
 }

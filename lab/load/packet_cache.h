@@ -32,7 +32,7 @@ class PacketCache {
   std::vector<std::vector<Entry>> rings_;  // By feed, then by sequence number modulo the size.
   std::vector<Datagram> datagrams_;
   std::vector<Datagram> unbundled_datagrams_;
-  PacketBuilder new_packets_;
+  PacketList new_packets_;
   std::vector<PacketRef> evicted_packets_;  // The result may still refer to them.
 };
 

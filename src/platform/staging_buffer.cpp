@@ -14,8 +14,6 @@ constexpr size_t kMaxFragmentCount = 8;
 // Fewer new packets are usually repairs, which must not displace the run.
 constexpr size_t kMinRunPackets = 16;
 
-uint16_t hash_digest(const Block& digest) { return load_integer<uint16_t>(digest.data()); }
-
 }  // namespace
 
 StagingBuffer::StagingBuffer() { entries_.reserve(kMaxEntryCount); }
@@ -79,13 +77,13 @@ std::optional<size_t> StagingBuffer::find_staged_packets(std::span<const Datagra
 
 size_t StagingBuffer::find_entry(const Datagram& datagram, size_t expected_index) const {
   if (datagram.packet == nullptr) return kNoEntry;
-  const Block& digest = datagram.packet->get_digest();
+  const uint64_t serial = datagram.packet->get_serial();
   const auto is_match = [&](size_t index) {
-    return index < entries_.size() && std::memcmp(entries_[index].digest.data(), digest.data(), digest.size()) == 0 &&
-           entries_[index].body_size == datagram.body.size() && entries_[index].last_call != call_count_;
+    return index < entries_.size() && entries_[index].packet_serial == serial &&
+           entries_[index].last_call != call_count_;
   };
   if (is_match(expected_index)) return expected_index;
-  const size_t index = entry_index_[hash_digest(digest) % kIndexSize];
+  const size_t index = entry_index_[serial % kIndexSize];
   return is_match(index) ? index : kNoEntry;
 }
 
@@ -93,10 +91,9 @@ uint8_t* StagingBuffer::append_body(const Datagram& datagram) {
   uint8_t* address = storage_->data() + used_bytes_;
   std::copy(datagram.body.begin(), datagram.body.end(), address);
   if (datagram.packet != nullptr && datagram.tag != nullptr) {
-    const Block& digest = datagram.packet->get_digest();
-    entry_index_[hash_digest(digest) % kIndexSize] = static_cast<uint16_t>(entries_.size());
-    entries_.push_back(
-        {digest, static_cast<uint32_t>(used_bytes_), static_cast<uint32_t>(datagram.body.size()), call_count_});
+    const uint64_t serial = datagram.packet->get_serial();
+    entry_index_[serial % kIndexSize] = static_cast<uint16_t>(entries_.size());
+    entries_.push_back({serial, used_bytes_, call_count_});
     ++copied_packet_count_;
   }
   used_bytes_ += datagram.get_size();

@@ -36,11 +36,9 @@ class StagingBuffer {
   static constexpr size_t kIndexSize = 8192;
   using Storage = std::array<uint8_t, kCapacityBytes>;
 
-  // Packets are recognized by digest, because the address of a released packet is reused.
   struct Entry {
-    Block digest;
-    uint32_t offset;
-    uint32_t body_size;
+    uint64_t packet_serial;
+    size_t offset;
     uint64_t last_call;  // One copy cannot hold two tags, so it serves once per call.
   };
 
@@ -51,7 +49,7 @@ class StagingBuffer {
   std::unique_ptr<Storage> storage_ = std::make_unique_for_overwrite<Storage>();
   size_t used_bytes_ = 0;
   std::vector<Entry> entries_;                      // In storage order.
-  std::array<uint16_t, kIndexSize> entry_index_{};  // Direct-mapped by digest; may be stale.
+  std::array<uint16_t, kIndexSize> entry_index_{};  // Direct-mapped by serial; may be stale.
   std::array<uint8_t*, kMaxDatagramCount> addresses_{};
   uint64_t call_count_ = 0;
   uint64_t copied_packet_count_ = 0;

@@ -43,7 +43,7 @@ class StagingBufferTest : public testing::Test {
     return fragment_count;
   }
 
-  MediaKey key_;  // Fixed, because a collision of two digests in the index costs a copy.
+  MediaKey key_;
   Sequence next_sequence_ = 0;
   Random random_{1};
   StagingBuffer staging_;

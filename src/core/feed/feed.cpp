@@ -197,10 +197,20 @@ size_t Feed::insert(Instant now, std::span<const Packet* const> packets) {
       ++counters_.duplicate_packets;
     }
     counters_.received_packets += run.size();
-    for (size_t index = 0; logs_arrivals && index < run.size(); ++index) arrivals.emplace_back(run[index]);
+    if (logs_arrivals) arrivals.add_packets(run);
     packets = packets.subspan(std::max<size_t>(run.size(), 1));
   }
   return counters_.received_packets - previous_count;
+}
+
+void Feed::insert(Instant now, const PacketList& packets) {
+  for (std::span<const Packet* const> rest = packets.get_packets(); !rest.empty();) {
+    const EpochId epoch = rest.front()->get_header().epoch;
+    const auto run_end =
+        std::ranges::find_if(rest, [&](const Packet* packet) { return packet->get_header().epoch != epoch; });
+    insert(now, {rest.begin(), run_end});
+    rest = {run_end, rest.end()};
+  }
 }
 
 void Feed::expire(Instant now) {

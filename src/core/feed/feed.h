@@ -88,6 +88,8 @@ class Feed {
     const Packet* pointer = &packet;
     insert(now, {&pointer, 1});
   }
+  // `packets` may be of several epochs.
+  void insert(Instant now, const PacketList& packets);
   // A packet was dropped before insert, which would have refused it.
   void count_duplicate() { ++counters_.duplicate_packets; }
   void expire(Instant now);
@@ -101,7 +103,7 @@ class Feed {
   EpochHistory history;
   // While `logs_arrivals` is set, insert appends each new packet to `arrivals`, for the owner to take.
   bool logs_arrivals = false;
-  std::vector<PacketRef> arrivals;
+  PacketList arrivals;
 
  private:
   void evict_epoch();

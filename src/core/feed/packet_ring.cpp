@@ -29,7 +29,10 @@ Sequence PacketRing::find_bit(Sequence sequence, uint64_t inversion) const {
 Sequence PacketRing::find_held(Sequence sequence) const { return find_bit(std::max(sequence, span_.begin), 0); }
 
 Sequence PacketRing::find_missing(Sequence sequence) const {
-  return sequence < span_.begin ? sequence : find_bit(sequence, ~uint64_t{0});
+  if (sequence < span_.begin) return sequence;
+  const Sequence complete_end = std::max(complete_end_, span_.begin);
+  if (sequence > complete_end) return find_bit(sequence, ~uint64_t{0});
+  return complete_end_ = find_bit(complete_end, ~uint64_t{0});
 }
 
 const Packet* PacketRing::find_last_before(WallTime time) const {
@@ -91,6 +94,7 @@ bool PacketRing::insert(const Packet& packet) {
   const bool precedes_run = is_in_chunk_of(sequence + 1, packet);
   if (!follows_run && !precedes_run) retain_packet_memory(&packet);
   if (follows_run && precedes_run) release_packet_memory(&packet);
+  if (is_empty() || sequence < span_.begin) complete_end_ = sequence;
   span_ = span;
   slots_[sequence & mask_] = &packet;
   held_bits_[(sequence & mask_) / kWordBits] |= get_bit(sequence);
@@ -156,6 +160,7 @@ void PacketRing::remove_before(Sequence end) {
 void PacketRing::remove_from(Sequence begin) {
   while (!is_empty() && (span_.end > begin || find(span_.end - 1) == nullptr)) {
     const Sequence sequence = --span_.end;
+    complete_end_ = std::min(complete_end_, sequence);
     const Packet* packet = std::exchange(slots_[sequence & mask_], nullptr);
     if (packet == nullptr) continue;
     held_bits_[(sequence & mask_) / kWordBits] &= ~get_bit(sequence);

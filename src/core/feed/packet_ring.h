@@ -63,6 +63,7 @@ class PacketRing {
   std::vector<uint64_t> held_bits_;
   uint64_t mask_ = 0;
   SequenceRange span_;
+  mutable Sequence complete_end_ = 0;  // No packet from span_.begin up to it is missing. At most span_.end.
   uint64_t packet_count_ = 0;
   uint64_t payload_bytes_ = 0;
 };

@@ -31,6 +31,10 @@ class BlockCipher {
 // Takes constant time. `candidate` points to one block.
 bool is_equal_block(const Block& expected, const uint8_t* candidate);
 
+inline bool is_zero_block(const uint8_t* block) {
+  return (load_integer<uint64_t>(block) | load_integer<uint64_t>(block + sizeof(uint64_t))) == 0;
+}
+
 Block generate_secret_block();
 
 }  // namespace feedrelay

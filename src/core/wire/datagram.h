@@ -35,7 +35,7 @@ constexpr size_t select_worker(uint8_t worker_byte, size_t worker_count) {
 struct Datagram {
   Bytes body;
   const uint8_t* tag = nullptr;  // The last kTagBytes. Null if the datagram is too short to have them.
-  // Set if `body` is this packet's body, which is therefore already parsed and hashed. A host may retain the packet
+  // Set if `body` is this packet's body, which is therefore already parsed. A host may retain the packet
   // instead of copying the body, and pass it on to a receiver. The receiver still verifies `tag`.
   const Packet* packet = nullptr;
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "core/base/error.h"
+#include "core/base/prefetch.h"
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
 #include "core/wire/multi_buffer.h"
@@ -39,6 +40,8 @@ void compute_lane_digests(std::span<const Bytes> messages, Block* digests) {
   IMB_MGR* const manager = &get_multi_buffer_manager();
   std::array<Sha256Hash, kLaneCount> hashes;
   for (size_t index = 0; index < messages.size(); ++index) {
+    // The hardware prefetcher does not follow the lanes.
+    prefetch_bytes(messages[index].data(), messages[index].size());
     IMB_JOB& job = *IMB_GET_NEXT_JOB(manager);
     job.cipher_mode = IMB_CIPHER_NULL;
     job.cipher_direction = IMB_DIR_ENCRYPT;

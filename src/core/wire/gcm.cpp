@@ -54,7 +54,7 @@ bool transform(bool is_sealing, const Block& key, const Nonce& nonce, Bytes asso
                                                        computed_tag.data(), computed_tag.size());
   if (is_sealing) tag = computed_tag;
   // The library writes no tag if it rejects an argument.
-  return computed_tag != Block{} && is_equal_block(computed_tag, tag.data());
+  return !is_zero_block(computed_tag.data()) && (is_sealing || is_equal_block(computed_tag, tag.data()));
 }
 
 #else
@@ -83,6 +83,11 @@ Block seal_gcm(const Block& key, uint64_t counter, Bytes associated_data, Bytes 
   Block tag{};
   FEEDRELAY_CHECK(transform(true, key, make_nonce(counter), associated_data, plaintext, output, tag));
   return tag;
+}
+
+Block compute_gmac(const Block& key, Bytes message) {
+  uint8_t unused_output = 0;
+  return seal_gcm(key, 0, message, {&unused_output, 0}, &unused_output);
 }
 
 bool open_gcm(const Block& key, uint64_t counter, Bytes associated_data, Bytes ciphertext, const Block& tag,

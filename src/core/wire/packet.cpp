@@ -4,6 +4,7 @@
 #include <new>
 
 #include "core/base/error.h"
+#include "core/base/prefetch.h"
 #include "core/wire/datagram.h"
 #include "core/wire/digest.h"
 #include "core/wire/media_header.h"
@@ -19,15 +20,22 @@ constexpr Sequence kSequenceLimit = Sequence{3} << 62;
 constexpr size_t kDigestGroupSize = 32;
 constexpr int kRtpStepShift = 4;  // In the flags.
 
+static_assert(sizeof(Packet) == kCacheLineBytes);
+
+uint64_t allocate_serial() {
+  constexpr uint64_t kSerialsPerRange = uint64_t{1} << 20;
+  static std::atomic<uint64_t> range_count = 0;
+  thread_local uint64_t next_serial = 0;
+  if (next_serial % kSerialsPerRange == 0) next_serial = range_count++ * kSerialsPerRange;
+  return next_serial++;
+}
+
 }  // namespace
 
 void Packet::retain() const { retain_packet_memory(this); }
 void Packet::release() const { release_packet_memory(this); }
 
-PacketRef Packet::parse(Bytes body) {
-  PacketBuilder builder;
-  return builder.add_parsed(body) != nullptr ? builder.finish_packets().front() : PacketRef();
-}
+PacketRef Packet::parse(Bytes body) { return PacketRef(PacketList().add_parsed(body)); }
 
 Sequence Packet::read_sequence(Bytes body) { return load_integer<Sequence>(&body[kMediaSequenceOffset]); }
 
@@ -40,9 +48,7 @@ PacketHeader Packet::read_header(Bytes body) {
 }
 
 PacketRef Packet::seal(const PacketHeader& header, Bytes payload, const MediaKey& key) {
-  PacketBuilder builder;
-  builder.add_sealed(header, payload, key);
-  return builder.finish_packets().front();
+  return PacketRef(PacketList().add_sealed(header, payload, key));
 }
 
 Bytes Packet::decrypt(const MediaKey& key, MutableBytes output) const {
@@ -51,54 +57,92 @@ Bytes Packet::decrypt(const MediaKey& key, MutableBytes output) const {
   return output.first(get_payload_size());
 }
 
+void Packet::store_digest(const Block& digest) const {
+  DigestState expected = DigestState::kMissing;
+  if (!digest_state_.compare_exchange_strong(expected, DigestState::kStoring, std::memory_order_relaxed)) return;
+  digest_ = digest;
+  digest_state_.store(DigestState::kStored, std::memory_order_release);
+}
+
+void Packet::collect_digests(std::span<const Packet* const> packets, Block* digests) {
+  for (size_t index = 0; index < packets.size();) {
+    std::array<uint32_t, kDigestGroupSize> missing_indexes;
+    size_t missing_count = 0;
+    for (; index < packets.size() && missing_count < kDigestGroupSize; ++index) {
+      if (packets[index]->has_digest()) {
+        digests[index] = packets[index]->digest_;
+      } else {
+        missing_indexes[missing_count++] = static_cast<uint32_t>(index);
+      }
+    }
+    if (missing_count == 0) return;
+    std::array<Bytes, kDigestGroupSize> bodies;
+    std::array<Block, kDigestGroupSize> results;
+    for (size_t lane = 0; lane < missing_count; ++lane) bodies[lane] = packets[missing_indexes[lane]]->get_body();
+    compute_digests({bodies.data(), missing_count}, results.data());
+    for (size_t lane = 0; lane < missing_count; ++lane) {
+      digests[missing_indexes[lane]] = results[lane];
+      packets[missing_indexes[lane]]->store_digest(results[lane]);
+    }
+  }
+}
+
+// The first packet of a run in one chunk holds the reference.
+void PacketList::add_packet(const Packet* packet) {
+  if (packets_.empty() || !is_in_same_chunk(packets_.back(), packet)) packet->retain();
+  packets_.push_back(packet);
+}
+
+void PacketList::add_packets(std::span<const Packet* const> packets) {
+  if (packets_.empty()) packets_.reserve(packets.size());
+  for (const Packet* packet : packets) add_packet(packet);
+}
+
+void PacketList::clear() {
+  const Packet* previous = nullptr;
+  for (const Packet* packet : packets_) {
+    if (!is_in_same_chunk(std::exchange(previous, packet), packet)) release_packet_memory(packet);
+  }
+  packets_.clear();
+}
+
 // Returns the address of the body.
-uint8_t* PacketBuilder::add_packet(const PacketHeader& header, size_t body_size) {
+uint8_t* PacketList::allocate_packet(const PacketHeader& header, uint8_t flags, size_t body_size) {
   const PacketMemory memory = allocate_packet_memory(sizeof(Packet), body_size + kTagBytes);
   std::fill_n(memory.datagram + body_size, kTagBytes, 0);
   auto* packet = new (memory.descriptor) Packet;
-  packet->body_distance_ = static_cast<uint32_t>(static_cast<uint8_t*>(memory.descriptor) - memory.datagram);
   packet->header_ = header;
-  packet->body_size_ = static_cast<uint32_t>(body_size);
-  packets_.emplace_back(packet);
+  packet->serial_ = allocate_serial();
+  packet->body_distance_ = static_cast<uint32_t>(static_cast<uint8_t*>(memory.descriptor) - memory.datagram);
+  packet->body_size_ = static_cast<uint16_t>(body_size);
+  packet->flags_ = flags;
+  add_packet(packet);
   return memory.datagram;
 }
 
-const Packet* PacketBuilder::add_parsed(Bytes body) {
+const Packet* PacketList::add_parsed(Bytes body) {
   if (body.size() < kMediaHeaderBytes || body.size() > kMediaHeaderBytes + kMaxPayloadBytes) return {};
   if (body[0] != static_cast<uint8_t>(DatagramType::kMedia)) return {};
   const PacketHeader header = Packet::read_header(body);
   const Duration since_epoch = header.timestamp.time_since_epoch();
   if (header.sequence >= kSequenceLimit || since_epoch < 0s || since_epoch > kNever.time_since_epoch()) return {};
 
-  std::memcpy(add_packet(header, body.size()), body.data(), body.size());
-  return packets_.back().get();
+  std::memcpy(allocate_packet(header, body[kMediaFlagsOffset], body.size()), body.data(), body.size());
+  return packets_.back();
 }
 
-const Packet* PacketBuilder::add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key) {
+const Packet* PacketList::add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key) {
   FEEDRELAY_CHECK(payload.size() <= kMaxPayloadBytes && header.rtp_step <= kMaxRtpStep);
-  uint8_t* body = add_packet(header, kMediaHeaderBytes + payload.size());
+  const auto flags = static_cast<uint8_t>((header.is_keyframe ? kKeyframeFlag : 0) | header.rtp_step << kRtpStepShift);
+  uint8_t* body = allocate_packet(header, flags, kMediaHeaderBytes + payload.size());
   body[0] = static_cast<uint8_t>(DatagramType::kMedia);
   body[kWorkerByteOffset] = 0;
-  body[kMediaFlagsOffset] =
-      static_cast<uint8_t>((header.is_keyframe ? kKeyframeFlag : 0) | header.rtp_step << kRtpStepShift);
+  body[kMediaFlagsOffset] = flags;
   store_integer(body + kMediaEpochOffset, header.epoch);
   store_integer(body + kMediaSequenceOffset, header.sequence);
   store_integer(body + kMediaTimestampOffset, header.timestamp.time_since_epoch().count());
   key.apply_keystream(header.sequence, payload, body + kMediaHeaderBytes);
-  return packets_.back().get();
-}
-
-std::span<const PacketRef> PacketBuilder::finish_packets() {
-  for (size_t begin = 0; begin < packets_.size(); begin += kDigestGroupSize) {
-    std::array<Bytes, kDigestGroupSize> bodies;
-    std::array<Block, kDigestGroupSize> digests;
-    const size_t count = std::min(kDigestGroupSize, packets_.size() - begin);
-    for (size_t index = 0; index < count; ++index) bodies[index] = packets_[begin + index]->get_body();
-    compute_digests({bodies.data(), count}, digests.data());
-    for (size_t index = 0; index < count; ++index)
-      const_cast<Packet&>(*packets_[begin + index]).digest_ = digests[index];
-  }
-  return packets_;
+  return packets_.back();
 }
 
 }  // namespace feedrelay

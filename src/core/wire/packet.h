@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <span>
 #include <utility>
@@ -42,7 +43,7 @@ class PacketRef;
 // chunk is reused when its last packet is released: do not hold a few packets for much longer than the delay.
 class Packet {
  public:
-  // Copies, parses and hashes `body`, a media datagram without its tag. Returns null if it is malformed.
+  // Copies and parses `body`, a media datagram without its tag. Returns null if it is malformed.
   static PacketRef parse(Bytes body);
   // The sequence number in `body`, which has at least kMediaHeaderBytes. It is not authenticated.
   static Sequence read_sequence(Bytes body);
@@ -51,8 +52,20 @@ class Packet {
   static PacketRef seal(const PacketHeader& header, Bytes payload, const MediaKey& key);
 
   const PacketHeader& get_header() const { return header_; }
-  // SHA-256 of the body, truncated to one block.
-  const Block& get_digest() const { return digest_; }
+  // The flags byte of the body, which need not be in the CPU cache.
+  uint8_t get_flags() const { return flags_; }
+  // Unique in this process, unlike the address, which is reused.
+  uint64_t get_serial() const { return serial_; }
+  // SHA-256 of the body, truncated to one block. The first call computes it.
+  Block get_digest() const {
+    if (has_digest()) return digest_;
+    const Packet* const self = this;
+    Block digest;
+    collect_digests({&self, 1}, &digest);
+    return digest;
+  }
+  // Sets digests[i] to packets[i]->get_digest(). Hashing many bodies at once is up to 2.4 times as fast.
+  static void collect_digests(std::span<const Packet* const> packets, Block* digests);
   Bytes get_body() const { return {reinterpret_cast<const uint8_t*>(this) - body_distance_, body_size_}; }
   // kTagBytes of zeros that follow the body in memory. They stand for the tag where a tag list authenticates the
   // packet.
@@ -64,14 +77,22 @@ class Packet {
 
  private:
   friend class PacketRef;
-  friend class PacketBuilder;
+  friend class PacketList;
+  // Threads that hash one packet at the same time each use their own result, and the first one stores it.
+  enum class DigestState : uint8_t { kMissing, kStoring, kStored };
+
+  bool has_digest() const { return digest_state_.load(std::memory_order_acquire) == DigestState::kStored; }
+  void store_digest(const Block& digest) const;
   void retain() const;
   void release() const;
 
   PacketHeader header_;
-  Block digest_{};
+  mutable Block digest_{};
+  uint64_t serial_ = 0;
   uint32_t body_distance_ = 0;
-  uint32_t body_size_ = 0;
+  uint16_t body_size_ = 0;
+  uint8_t flags_ = 0;
+  mutable std::atomic<DigestState> digest_state_ = DigestState::kMissing;
 };
 
 inline size_t sum_wire_sizes(std::span<const Packet* const> packets) {
@@ -105,22 +126,32 @@ class PacketRef {
   const Packet* packet_ = nullptr;
 };
 
-// Creates packets in runs, because hashing many bodies at once is up to 2.4 times as fast.
-class PacketBuilder {
+// Retains packets in order. Consecutive ones in one chunk of memory share one reference.
+class PacketList {
  public:
-  // As Packet::parse and Packet::seal, but the packet has no digest until finish_packets. It is valid until clear.
+  PacketList() = default;
+  PacketList(PacketList&& other) noexcept = default;
+  PacketList& operator=(PacketList other) noexcept {
+    packets_.swap(other.packets_);
+    return *this;
+  }
+  ~PacketList() { clear(); }
+
+  // As Packet::parse and Packet::seal. The packet is valid until clear.
   const Packet* add_parsed(Bytes body);
   const Packet* add_sealed(const PacketHeader& header, Bytes payload, const MediaKey& key);
+  void add_packets(std::span<const Packet* const> packets);
 
-  // Hashes the packets that were added since clear, and returns them in that order.
-  std::span<const PacketRef> finish_packets();
+  std::span<const Packet* const> get_packets() const { return packets_; }
+  bool is_empty() const { return packets_.empty(); }
   void reserve(size_t packet_count) { packets_.reserve(packet_count); }
-  void clear() { packets_.clear(); }
+  void clear();
 
  private:
-  uint8_t* add_packet(const PacketHeader& header, size_t body_size);
+  void add_packet(const Packet* packet);
+  uint8_t* allocate_packet(const PacketHeader& header, uint8_t flags, size_t body_size);
 
-  std::vector<PacketRef> packets_;
+  std::vector<const Packet*> packets_;
 };
 
 }  // namespace feedrelay

@@ -249,7 +249,7 @@ std::optional<LastPacket> FeedStamper::end_before_successor(Instant now, const B
 }
 
 void FeedStamper::update_feed(Instant now) {
-  for (const PacketRef& packet : new_packets_.finish_packets()) feed_.insert(now, *packet);
+  feed_.insert(now, new_packets_);
   new_packets_.clear();
   epoch_.set_join_flags(linker_.get_join_flags());
   epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.input_queries);

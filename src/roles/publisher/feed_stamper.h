@@ -127,7 +127,7 @@ class FeedStamper {
   uint64_t input_run_ = 0;  // As in StampedEpoch.
   std::optional<EpochId> previous_epoch_;
   EpochLimiter epoch_limiter_;
-  PacketBuilder new_packets_;  // Published, but not in `feed_` yet.
+  PacketList new_packets_;  // Published, but not in `feed_` yet.
   Instant last_arrival_time_ = kLongAgo;
   Instant live_start_time_ = kLongAgo;  // Packets that arrived earlier are not sent to the ingests.
   std::optional<FirstPacket> first_packet_;

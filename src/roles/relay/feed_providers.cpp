@@ -48,7 +48,7 @@ void ShardedFeedProvider::apply_update(Instant now, const FeedUpdate& update) {
   feed.set_offer(update.offer);
   feed.history.add_changes(update.history);
   for (const EpochInfo& info : update.epochs) feed.merge_epoch(now, info, true);
-  for (const PacketRef& packet : update.packets) feed.insert(now, *packet);
+  feed.insert(now, update.packets);
   if (!update.is_snapshot) return;
   // History is sent at each peer's own pace, and must not hold up the fresh packets.
   for (const auto& epoch : feed.get_epochs()) epoch->sendable_end = epoch->get_ring().get_span().end;

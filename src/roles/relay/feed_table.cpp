@@ -46,7 +46,7 @@ Feed& FeedTable::open_feed(const std::string& name, const FeedParameters& parame
       const PacketRing& ring = epoch->get_ring();
       for (Sequence sequence = ring.find_held(0); sequence < ring.get_span().end;
            sequence = ring.find_held(sequence + 1)) {
-        update->packets.emplace_back(ring.find(sequence));
+        update->packets.add_packets(std::array{ring.find(sequence)});
       }
     }
     send_update_(worker_index, update);
@@ -202,7 +202,7 @@ void FeedTable::forward_arrivals(Instant now) {
     const bool has_new_offer =
         std::exchange(entry->forwarded_offer_version, feed.get_offer_version()) != feed.get_offer_version();
     const Instant heartbeat_slot = epoch != nullptr ? epoch->get_last_slot() : entry->forwarded_heartbeat_slot;
-    if (!has_new_offer && feed.arrivals.empty() &&
+    if (!has_new_offer && feed.arrivals.is_empty() &&
         heartbeat_slot - entry->forwarded_heartbeat_slot < config_->delay / 24)
       continue;
     entry->forwarded_heartbeat_slot = heartbeat_slot;
@@ -212,8 +212,7 @@ void FeedTable::forward_arrivals(Instant now) {
       if (worker_index == shard_index_ || !entry->demands[worker_index]) continue;
       if (!update) {
         update = make_update(feed);
-        update->packets.assign(std::make_move_iterator(feed.arrivals.begin()),
-                               std::make_move_iterator(feed.arrivals.end()));
+        update->packets = std::move(feed.arrivals);
       }
       send_update_(worker_index, update);
     }
@@ -223,7 +222,7 @@ void FeedTable::forward_arrivals(Instant now) {
 
 void FeedTable::send_to_tap(Instant now, const Feed& feed) {
   std::array<uint8_t, kMaxPayloadBytes> payload;
-  for (const PacketRef& packet : feed.arrivals) {
+  for (const Packet* packet : feed.arrivals.get_packets()) {
     const PacketHeader& header = packet->get_header();
     const Epoch* epoch = feed.find_epoch(header.epoch);
     const MediaKey* key = epoch != nullptr ? epoch->find_key(header.timestamp) : nullptr;

@@ -19,7 +19,7 @@ struct FeedUpdate {
   FeedParameters parameters;
   Offer offer;
   std::vector<EpochInfo> epochs;
-  std::vector<PacketRef> packets;
+  PacketList packets;
   bool is_snapshot = false;
   EpochHistory history;
 };

@@ -94,7 +94,7 @@ class Relay::State final : public WorkerOwner, public CoreHost {
         const auto update = updates.pop();
         if (!update) return;
         provider.apply_update(now, **update);
-        packet_count += (*update)->packets.size() + 1;
+        packet_count += (*update)->packets.get_packets().size() + 1;
       }
     }
 

@@ -1,59 +1,67 @@
 #include "transport/connection/media_tags.h"
 
-namespace feedrelay {
-namespace {
+#include "core/base/prefetch.h"
+#include "core/wire/gcm.h"
 
-bool is_untagged(const Datagram& datagram) { return load_integer<Block>(datagram.tag) == Block{}; }
+namespace feedrelay {
 
 // A CBC-MAC of two blocks: the digest, and the epoch with the sequence number. A publisher could find two packets with
-// one digest in 2^64 steps, and must not be able to move the tag of its own to one of another feed. The tag of a null
-// packet is unspecified.
-void compute_tags(BlockCipher& cipher, std::span<const Packet* const> packets, Block* tags) {
+// one SHA-256 digest in 2^64 steps, and must not be able to move the tag of its own to one of another feed.
+void encrypt_digests(BlockCipher& cipher, std::span<const Packet* const> packets, Block* blocks) {
+  cipher.encrypt_blocks({blocks, packets.size()});
   for (size_t index = 0; index < packets.size(); ++index) {
-    if (packets[index] != nullptr) tags[index] = packets[index]->get_digest();
-  }
-  cipher.encrypt_blocks({tags, packets.size()});
-  for (size_t index = 0; index < packets.size(); ++index) {
-    if (packets[index] == nullptr) continue;
     const PacketHeader& header = packets[index]->get_header();
-    uint8_t* tag = tags[index].data();
-    store_integer(tag, load_integer<uint64_t>(tag) ^ static_cast<uint64_t>(header.epoch));
-    store_integer(tag + 8, load_integer<uint64_t>(tag + 8) ^ header.sequence);
+    uint8_t* block = blocks[index].data();
+    store_integer(block, load_integer<uint64_t>(block) ^ static_cast<uint64_t>(header.epoch));
+    store_integer(block + 8, load_integer<uint64_t>(block + 8) ^ header.sequence);
   }
-  cipher.encrypt_blocks({tags, packets.size()});
+  cipher.encrypt_blocks({blocks, packets.size()});
 }
 
-}  // namespace
-
-void tag_packets(BlockCipher& cipher, std::span<const Packet* const> packets, Block* tags, Datagram* datagrams) {
-  compute_tags(cipher, packets, tags);
-  for (size_t index = 0; index < packets.size(); ++index)
-    datagrams[index] = {packets[index]->get_body(), tags[index].data(), packets[index]};
+void MediaTagger::compute_tags(std::span<const Packet* const> packets, Block* tags) {
+  constexpr size_t kPrefetchDistance = 2;
+  if (hash_key_) {
+    for (size_t index = 0; index < packets.size(); ++index) {
+      if (index + kPrefetchDistance < packets.size()) {
+        const Bytes body = packets[index + kPrefetchDistance]->get_body();
+        prefetch_bytes(body.data(), body.size());
+      }
+      tags[index] = compute_gmac(*hash_key_, packets[index]->get_body());
+    }
+  } else {
+    Packet::collect_digests(packets, tags);
+  }
+  encrypt_digests(cipher_, packets, tags);
 }
 
-VerifiedPackets::VerifiedPackets(BlockCipher& cipher, TagList* tag_list, std::span<const Datagram> datagrams,
+VerifiedPackets::VerifiedPackets(MediaTagger& tagger, TagList* tag_list, std::span<const Datagram> datagrams,
                                  EndpointCounters& counters)
     : packets_(datagrams.size()) {
   thread_local std::vector<Block> tag_storage;
-  if (tag_storage.size() < datagrams.size()) tag_storage.resize(datagrams.size());
-  const std::span<Block> expected_tags(tag_storage.data(), datagrams.size());
-  const Packet** packets = packets_.data();
+  thread_local std::vector<const uint8_t*> pointer_storage;
+  if (tag_storage.size() < datagrams.size()) {
+    tag_storage.resize(datagrams.size());
+    pointer_storage.resize(datagrams.size());
+  }
+  Block* const expected_tags = tag_storage.data();
+  const uint8_t** const received_tags = pointer_storage.data();
+  const Packet** const packets = packets_.data();
 
   if (datagrams.front().packet == nullptr) parsed_packets_.reserve(datagrams.size());
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    const Datagram& datagram = datagrams[index];
-    packets[index] = datagram.packet != nullptr ? datagram.packet : parsed_packets_.add_parsed(datagram.body);
+  size_t packet_count = 0;
+  for (const Datagram& datagram : datagrams) {
+    packets[packet_count] = datagram.packet != nullptr ? datagram.packet : parsed_packets_.add_parsed(datagram.body);
+    received_tags[packet_count] = datagram.tag;
+    packet_count += packets[packet_count] != nullptr ? 1 : 0;
   }
-  parsed_packets_.finish_packets();
-  compute_tags(cipher, {packets, datagrams.size()}, expected_tags.data());
+  counters.malformed_datagrams += datagrams.size() - packet_count;
+  tagger.compute_tags({packets, packet_count}, expected_tags);
 
   size_t authentic_count = 0;
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    if (packets[index] == nullptr) {
-      ++counters.malformed_datagrams;
-    } else if (tag_list != nullptr && is_untagged(datagrams[index])) {
+  for (size_t index = 0; index < packet_count; ++index) {
+    if (tag_list != nullptr && is_zero_block(received_tags[index])) {
       if (tag_list->verify_packet(*packets[index], expected_tags[index])) packets[authentic_count++] = packets[index];
-    } else if (is_equal_block(expected_tags[index], datagrams[index].tag)) {
+    } else if (is_equal_block(expected_tags[index], received_tags[index])) {
       packets[authentic_count++] = packets[index];
     } else {
       ++counters.unauthenticated_datagrams;

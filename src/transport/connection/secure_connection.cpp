@@ -6,7 +6,6 @@
 #include "core/security/protocol_version.h"
 #include "core/wire/codec.h"
 #include "transport/connection/connection_frames.h"
-#include "transport/connection/media_tags.h"
 
 namespace feedrelay {
 namespace {
@@ -78,8 +77,9 @@ void SecureConnection::install_keys(Instant now, HandshakeResult result) {
   peer_version_ = std::move(result.peer_version);
   is_resumed_ = result.is_resumed;
   if (result.issuer) issuer_ = std::make_unique<Identity>(std::move(*result.issuer));
-  send_tag_cipher_ = BlockCipher(result.send_keys.media_tag_key);
-  receive_tag_cipher_ = BlockCipher(result.receive_keys.media_tag_key);
+  send_tagger_ = {result.send_keys.media_tag_key, result.send_keys.media_hash_key, peer_.is_node};
+  receive_tagger_ = {result.receive_keys.media_tag_key, result.receive_keys.media_hash_key,
+                     get_environment().credentials.get_identity().is_node};
   for (size_t path_index = 0; path_index < paths_.size(); ++path_index) {
     paths_[path_index].send_cipher = ControlCipher(result.send_keys.control_secrets[path_index]);
     paths_[path_index].receive_cipher = ControlCipher(result.receive_keys.control_secrets[path_index]);
@@ -260,7 +260,7 @@ void SecureConnection::receive_media(Instant now, const Route& route, std::span<
   __builtin_prefetch(handler_);
   const size_t path_index = find_media_path(route);
   if (MediaFilter* filter = handler_->find_media_filter()) datagrams = filter->filter_media(now, path_index, datagrams);
-  const VerifiedPackets verified(receive_tag_cipher_, tag_list_.get(), datagrams, table_.get_counters());
+  const VerifiedPackets verified(receive_tagger_, tag_list_.get(), datagrams, table_.get_counters());
   if (verified.get_packets().empty()) return;
   record_authentic_input(now);
   if (!is_joined) record_datagram_size(path_index, verified.get_packets().front()->get_body().size() + kTagBytes);

@@ -8,7 +8,6 @@
 #include <optional>
 #include <vector>
 
-#include "core/wire/block_cipher.h"
 #include "core/wire/control_datagram.h"
 #include "core/wire/replay_window.h"
 #include "transport/connection/connection_frames.h"
@@ -17,6 +16,7 @@
 #include "transport/connection/dial_handshake.h"
 #include "transport/connection/frame_assembler.h"
 #include "transport/connection/handshake_acceptor.h"
+#include "transport/connection/media_tags.h"
 #include "transport/connection/path_mtu.h"
 #include "transport/connection/revocation_sender.h"
 #include "transport/connection/tag_lists.h"
@@ -176,8 +176,8 @@ class SecureConnection final : public Connection {
   Duration message_wait_{};
   bool has_long_idle_timeout_ = false;
   std::unique_ptr<DialHandshake> handshake_;
-  BlockCipher send_tag_cipher_;
-  BlockCipher receive_tag_cipher_;
+  MediaTagger send_tagger_;
+  MediaTagger receive_tagger_;
   Identity peer_;
   std::unique_ptr<Identity> issuer_;  // As in Resumption.
   RevocationSender revocation_sender_;

@@ -3,7 +3,6 @@
 #include "core/wire/codec.h"
 #include "transport/connection/connection_frames.h"
 #include "transport/connection/media_bundles.h"
-#include "transport/connection/media_tags.h"
 #include "transport/connection/secure_connection.h"
 
 namespace feedrelay {
@@ -65,7 +64,9 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
       std::exchange(may_list_packets_, false) && datagram_limit >= kFullDatagramBytes && can_list_packets(packets);
   auto* datagrams = get_scratch<Datagram>(packets.size() + count_sends(packets.size()) + 1);
   auto* tags = get_scratch<Block>(packets.size());
-  tag_packets(send_tag_cipher_, packets, tags, datagrams);
+  send_tagger_.compute_tags(packets, tags);
+  for (size_t index = 0; !sends_lists && index < packets.size(); ++index)
+    datagrams[index] = {packets[index]->get_body(), tags[index].data(), packets[index]};
   size_t datagram_count = sends_lists ? list_packets(path_index, packets, tags, datagrams) : packets.size();
   if (is_bundling_ && !sends_lists && has_mixed_sizes({datagrams, datagram_count}))
     datagram_count = bundle_datagrams(datagram_limit, {datagrams, datagram_count});

@@ -20,6 +20,13 @@ uint16_t get_next_number(uint16_t number, size_t tag_count) {
   return static_cast<uint16_t>(number + (tag_count <= kPacketsPerSend ? 2 : 1));
 }
 
+// Two overlapping words, because memcmp of 14 bytes is a library call.
+bool is_listed_tag(const uint8_t* entry, const Block& tag) {
+  constexpr size_t kLastWordOffset = kListedTagBytes - sizeof(uint64_t);
+  return load_integer<uint64_t>(entry) == load_integer<uint64_t>(tag.data()) &&
+         load_integer<uint64_t>(entry + kLastWordOffset) == load_integer<uint64_t>(&tag[kLastWordOffset]);
+}
+
 }  // namespace
 
 bool can_list_packets(std::span<const Packet* const> packets) {
@@ -61,7 +68,7 @@ bool TagList::read_frame(Bytes frame) {
 bool TagList::List::find_tag(const Block& tag) {
   for (size_t step = 0; step < tag_count; ++step) {
     const size_t index = std::exchange(next_index, next_index + 1 < tag_count ? next_index + 1 : 0);
-    if (std::memcmp(&tags[index * kListedTagBytes], tag.data(), kListedTagBytes) == 0) return true;
+    if (is_listed_tag(&tags[index * kListedTagBytes], tag)) return true;
   }
   return false;
 }

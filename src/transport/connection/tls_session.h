@@ -19,6 +19,7 @@ namespace feedrelay {
 struct DirectionKeys {
   Block media_tag_key;
   std::array<Block, kMaxPaths> control_secrets;
+  Block media_hash_key;
 };
 
 struct HandshakeResult {

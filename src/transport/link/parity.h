@@ -18,7 +18,7 @@ inline constexpr size_t kParityOverheadBytes = 20;
 // The row of a longer payload would exceed a 1,500-byte MTU.
 inline constexpr size_t kMaxCodedPayloadBytes = 1500 - kMediaOverheadBytes - kParityOverheadBytes;
 
-inline bool is_parity(const Packet& packet) { return (packet.get_body()[kMediaFlagsOffset] & kParityFlag) != 0; }
+inline bool is_parity(const Packet& packet) { return (packet.get_flags() & kParityFlag) != 0; }
 
 // Returns rows 0 to `row_count` - 1 of `block`, which is sorted by sequence number and within the limits above.
 std::vector<PacketRef> encode_parity(std::span<const PacketRef> block, size_t row_count);

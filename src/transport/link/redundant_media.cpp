@@ -25,7 +25,8 @@ FilteredMedia drop_redundant_media(Instant now, std::span<const Datagram> datagr
       expiry_timestamp = epoch->get_timestamp(now - kLateRepairTimeout);
     }
     return (header.timestamp < expiry_timestamp || epoch->get_ring().find(header.sequence) != nullptr) &&
-           (datagram.body[kMediaFlagsOffset] & kParityFlag) == 0;
+           ((datagram.packet != nullptr ? datagram.packet->get_flags() : datagram.body[kMediaFlagsOffset]) &
+            kParityFlag) == 0;
   };
   for (size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];

@@ -80,6 +80,24 @@ RC_GTEST_PROP(PacketRing, KeepsItsPacketsThroughRunsHolesAndExpiry,
   for (const Sequence sequence : held) RC_ASSERT(ring.find(sequence)->get_header().sequence == sequence);
 }
 
+// find_missing remembers how far the ring is complete.
+RC_GTEST_PROP(PacketRing, FindsItsFirstHoleAfterEveryChange, (const std::vector<std::pair<uint8_t, uint8_t>>& steps)) {
+  PacketRing ring;
+  for (const auto& [kind, offset] : steps) {
+    const Sequence sequence = kBase + offset % 12;
+    if (kind % 8 == 0) {
+      ring.remove_from(sequence);
+    } else if (kind % 8 == 1) {
+      ring.remove_before(ring.find_held(sequence));
+    } else {
+      ring.insert(*make_test_packet(EpochId{1}, sequence, get_timestamp(sequence)));
+    }
+    Sequence expected = ring.get_span().begin;
+    while (ring.find(expected) != nullptr) ++expected;
+    RC_ASSERT(ring.find_missing(ring.get_span().begin) == expected);
+  }
+}
+
 TEST(PacketRing, ReturnsTheMemoryOfExpiredPackets) {
   PacketRing ring;
   std::set<const Packet*> addresses;

@@ -42,22 +42,65 @@ TEST(PacketTest, HeaderAndPayloadRoundTripAtEverySize) {
   }
 }
 
+Block compute_expected_digest(const Packet& packet) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash;
+  SHA256(packet.get_body().data(), packet.get_body().size(), hash.data());
+  return load_integer<Block>(hash.data());
+}
+
 TEST(PacketTest, DigestIsTheStartOfTheBodysSha256InRunsOfEveryLength) {
   const MediaKey key = MediaKey::generate();
-  PacketBuilder builder;
   Sequence sequence = 0;
   for (size_t run_length = 1; run_length <= 70; ++run_length) {
-    builder.clear();
-    for (size_t index = 0; index < run_length; ++index, ++sequence)
-      builder.add_sealed({.sequence = sequence}, Buffer(sequence * 101 % (kMaxPayloadBytes + 1)), key);
-    const std::span<const PacketRef> packets = builder.finish_packets();
+    PacketList list;
+    for (size_t index = 0; index < run_length; ++index, ++sequence) {
+      const Packet* packet =
+          list.add_sealed({.sequence = sequence}, Buffer(sequence * 101 % (kMaxPayloadBytes + 1)), key);
+      if (run_length % 2 == 0 && index % 5 == 0) packet->get_digest();
+    }
+    const std::span<const Packet* const> packets = list.get_packets();
     ASSERT_EQ(packets.size(), run_length);
-    for (const PacketRef& packet : packets) {
-      std::array<uint8_t, SHA256_DIGEST_LENGTH> hash;
-      SHA256(packet->get_body().data(), packet->get_body().size(), hash.data());
-      ASSERT_EQ(packet->get_digest(), load_integer<Block>(hash.data()));
+    std::vector<Block> digests(run_length);
+    Packet::collect_digests(packets, digests.data());
+    for (size_t index = 0; index < run_length; ++index) {
+      ASSERT_EQ(digests[index], compute_expected_digest(*packets[index]));
+      ASSERT_EQ(packets[index]->get_digest(), digests[index]);
     }
   }
+}
+
+TEST(PacketTest, ThreadsThatHashTheSamePacketsAllGetTheirDigests) {
+  PacketList list;
+  std::vector<Block> expected;
+  for (Sequence sequence = 0; sequence < 5000; ++sequence)
+    expected.push_back(compute_expected_digest(*list.add_sealed({.sequence = sequence}, Buffer(1316), MediaKey{})));
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      std::vector<Block> digests(expected.size());
+      Packet::collect_digests(list.get_packets(), digests.data());
+      EXPECT_EQ(digests, expected);
+    });
+  }
+}
+
+TEST(PacketTest, ListRetainsItsPacketsAndReturnsTheirMemory) {
+  std::set<const Packet*> addresses;
+  for (int round = 0; round < 20; ++round) {
+    PacketList list;
+    {
+      PacketList source;
+      for (Sequence sequence = 0; sequence < 600; ++sequence)
+        addresses.insert(source.add_sealed({.sequence = sequence}, Buffer(1316), MediaKey{}));
+      // Two runs in each chunk.
+      list.add_packets(source.get_packets());
+      list.add_packets(source.get_packets());
+    }
+    for (int index = 0; index < 1000; ++index) Packet::seal(kHeader, Buffer(1316), MediaKey{});
+    for (size_t index = 0; index < 1200; ++index)
+      ASSERT_EQ(list.get_packets()[index]->get_header().sequence, index % 600);
+  }
+  EXPECT_LT(addresses.size(), 3000);
 }
 
 // Released programs encrypt with OpenSSL.
