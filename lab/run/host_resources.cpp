@@ -17,7 +17,8 @@ namespace {
 // What one thread carries with about half of its time to spare. A subscription also has a cost that is independent of
 // its bitrate.
 constexpr DataRate kEdgeWorkerLoad = DataRate::from_mbps(11'000);
-constexpr DataRate kEdgeWorkerInput = DataRate::from_mbps(2'240);
+constexpr DataRate kWorkerInput = DataRate::from_mbps(2'240);
+constexpr double kWorkerFeedCount = 64;
 constexpr DataRate kLoadThreadLoad = DataRate::from_mbps(5'000);
 constexpr DataRate kForwardingThreadLoad = DataRate::from_mbps(1'000);
 constexpr double kEmulatorThreadFlowCount = 100;
@@ -121,6 +122,10 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   const double gateway_workers =
       std::max(feed_bitrate * cost_factor / kForwardingThreadLoad,
                subscription_count / static_cast<double>(gateway_count) / kGatewayWorkerSubscriptionCount);
+  // With a worker for control, if there are several.
+  const double input_shards =
+      std::ceil(std::max(feed_bitrate / kWorkerInput, static_cast<double>(plan.feeds.size()) / kWorkerFeedCount));
+  const double gateway_shards = input_shards > 1 ? input_shards + 1 : 1;
   // Control datagrams do not shrink with the bitrate, each publisher has a channel to every archive, and each gateway a
   // link from every other.
   const double emulator_threads = std::max(
@@ -130,7 +135,7 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   // An edge receives at most one feed for each of its subscriptions.
   const DataRate edge_input = std::min(feed_bitrate * cost_factor, edge_load);
   const double edge_workers =
-      std::max({edge_load / kEdgeWorkerLoad, edge_input / kEdgeWorkerInput,
+      std::max({edge_load / kEdgeWorkerLoad, edge_input / kWorkerInput,
                 subscription_count / static_cast<double>(edge_count) / kEdgeWorkerSubscriptionCount});
   // A short delay means small batches, many reports, and no time for a thread to fall behind.
   const double load_threads = std::max(load / kLoadThreadLoad, subscription_count / kLoadThreadSubscriptionCount) *
@@ -140,7 +145,8 @@ Sizing choose_sizing(const Plan& plan, const RunOptions& options, size_t core_co
   Sizing sizing{
       .edge_worker_count =
           options.edge_worker_count.value_or(count_threads(edge_workers, core_count * 5 / 4 / edge_count)),
-      .gateway_worker_count = count_threads(gateway_workers, core_count / 2 / gateway_count),
+      .gateway_worker_count = std::max(count_threads(gateway_workers, core_count / 2 / gateway_count),
+                                       count_threads(gateway_shards, core_count / gateway_count)),
       .load_thread_count = options.load_thread_count.value_or(count_threads(load_threads, core_count * 3 / 4)),
       .emulator_thread_count = count_threads(emulator_threads, core_count / 5),
       .emulator_heap_bytes = static_cast<size_t>(emulated_bitrate.get_bytes(kEmulatorHeapTime)),

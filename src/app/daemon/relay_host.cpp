@@ -82,9 +82,10 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
   const NodeConfig& node = setup.node;
   if (node.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
-  const size_t worker_count = node.worker_count > 0 ? node.worker_count
-                                                    : choose_worker_count(node.role, count_available_cores(),
-                                                                          count_needed_shards(*setup.config));
+  const size_t worker_count =
+      node.worker_count > 0
+          ? node.worker_count
+          : choose_worker_count(node.role, count_available_cores(), count_needed_shards(*setup.config, node.role));
   Result<std::unique_ptr<WorkerPool>> workers = WorkerPool::open(node.get_listen_addresses(), worker_count);
   if (!workers) return tl::unexpected(workers.error());
   Result<std::unique_ptr<SrtService>> srt = nullptr;

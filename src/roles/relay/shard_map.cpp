@@ -28,11 +28,16 @@ double sum_weights(const NetworkConfig& config) {
   return total;
 }
 
+size_t count_media_shards(const NetworkConfig& config) {
+  const auto count = static_cast<size_t>(std::ceil(sum_weights(config) / kShardCapacity));
+  return std::max<size_t>(std::min({count, config.feeds.size(), kMaxShardCount - 1}), 1);
+}
+
 }  // namespace
 
-size_t count_needed_shards(const NetworkConfig& config) {
-  const auto count = static_cast<size_t>(std::ceil(sum_weights(config) / kShardCapacity));
-  return std::max<size_t>(std::min({count, config.feeds.size(), kMaxShardCount}), 1);
+size_t count_needed_shards(const NetworkConfig& config, Role role) {
+  const size_t count = count_media_shards(config);
+  return role == Role::kGateway && count > 1 ? count + 1 : count;
 }
 
 uint8_t get_shard_worker_byte(const std::string& name, bool is_gateway, size_t shard_index) {
@@ -45,16 +50,17 @@ size_t get_shard_index(const std::string& name, bool is_gateway, uint8_t worker_
 
 void ShardMap::set_config(const NetworkConfig& config) {
   const std::lock_guard lock(mutex_);
-  planned_shard_count_ = std::min(count_needed_shards(config), loads_.size());
-  max_load_ = std::ceil(sum_weights(config) / static_cast<double>(planned_shard_count_));
-  if (!assigns_all_feeds_) max_load_ = std::min(max_load_, kShardCapacity);
+  planned_shard_count_ = std::min(count_needed_shards(config, role_), loads_.size());
+  first_shard_index_ = planned_shard_count_ > count_media_shards(config) ? 1 : 0;
+  max_load_ = std::ceil(sum_weights(config) / static_cast<double>(planned_shard_count_ - first_shard_index_));
+  if (!assigns_all_feeds()) max_load_ = std::min(max_load_, kShardCapacity);
   for (auto& [name, entry] : entries_) entry.weight = 0;
   for (const FeedConfig& feed : config.feeds) entries_[feed.name].weight = get_weight(feed);
   std::ranges::fill(loads_, 0);
   for (const auto& [name, entry] : entries_) {
-    if (entry.shard_index && (assigns_all_feeds_ || entry.user_count > 0)) loads_[*entry.shard_index] += entry.weight;
+    if (entry.shard_index && (assigns_all_feeds() || entry.user_count > 0)) loads_[*entry.shard_index] += entry.weight;
   }
-  if (!assigns_all_feeds_) return;
+  if (!assigns_all_feeds()) return;
   // A shard dials only the ingests of its feeds, so those of one venue stay together. The order in the file must not
   // matter.
   std::vector<const FeedConfig*> feeds;
@@ -70,7 +76,7 @@ void ShardMap::set_config(const NetworkConfig& config) {
 size_t ShardMap::acquire_feed(const std::string& feed) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(feed);
-  if (entry.user_count++ == 0 && !assigns_all_feeds_) {
+  if (entry.user_count++ == 0 && !assigns_all_feeds()) {
     assign_shard(entry);
     const double load = std::accumulate(loads_.begin(), loads_.end(), 0.0);
     add_shards(
@@ -83,7 +89,7 @@ void ShardMap::release_feed(const std::string& feed) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(feed);
   FEEDRELAY_CHECK(entry.user_count > 0 && entry.shard_index);
-  if (--entry.user_count == 0 && !assigns_all_feeds_) loads_[entry.shard_index.value_or(0)] -= entry.weight;
+  if (--entry.user_count == 0 && !assigns_all_feeds()) loads_[entry.shard_index.value_or(0)] -= entry.weight;
 }
 
 std::optional<size_t> ShardMap::find_shard(const std::string& feed) const {
@@ -96,9 +102,10 @@ void ShardMap::assign_shard(Entry& entry) {
   const auto has_capacity = [&](double load) { return load + entry.weight <= max_load_; };
   // The previous shard may still hold the feed's packets and history.
   if (!entry.shard_index || !has_capacity(loads_[*entry.shard_index])) {
-    const std::span<const double> loads = std::span(loads_).first(planned_shard_count_);
+    const std::span<const double> loads = std::span(loads_).first(planned_shard_count_).subspan(first_shard_index_);
     const auto first = std::ranges::find_if(loads, has_capacity);
     entry.shard_index =
+        first_shard_index_ +
         static_cast<size_t>((first != loads.end() ? first : std::ranges::min_element(loads)) - loads.begin());
   }
   loads_[*entry.shard_index] += entry.weight;

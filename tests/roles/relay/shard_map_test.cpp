@@ -35,8 +35,12 @@ ShardMap create_map(Role role, size_t worker_count) {
 
 TEST(ShardMapTest, AGatewayUsesOnlyTheShardsThatItsFeedsNeed) {
   for (const auto& [feed_count, worker_count, expected_counts] :
-       std::vector<std::tuple<size_t, size_t, std::vector<size_t>>>{
-           {0, 8, {0}}, {64, 8, {64}}, {66, 8, {33, 33}}, {400, 1, {400}}, {400, 4, {100, 100, 100, 100}}}) {
+       std::vector<std::tuple<size_t, size_t, std::vector<size_t>>>{{0, 8, {0}},
+                                                                    {64, 8, {64}},
+                                                                    {66, 2, {33, 33}},
+                                                                    {66, 8, {0, 33, 33}},
+                                                                    {400, 1, {400}},
+                                                                    {400, 4, {100, 100, 100, 100}}}) {
     ShardMap map = create_map(Role::kGateway, worker_count);
     const NetworkConfig config = create_config(feed_count);
     map.set_config(config);
@@ -50,7 +54,7 @@ TEST(ShardMapTest, AGatewayKeepsTheFeedsOfAVenueTogether) {
   map.set_config(config);
   std::set<std::pair<std::string, std::optional<size_t>>> venue_shards;
   for (const FeedConfig& feed : config.feeds) venue_shards.emplace(feed.venue, map.find_shard(feed.name));
-  EXPECT_EQ(map.get_shard_count(), 7);
+  EXPECT_EQ(map.get_shard_count(), 8);
   EXPECT_LT(venue_shards.size(), 36 + 7);
 }
 
@@ -59,12 +63,12 @@ TEST(ShardMapTest, AFastFeedCountsByItsBitrate) {
   NetworkConfig config = create_config(101);
   config.feeds.back().bitrate = DataRate::from_mbps(1500);
   map.set_config(config);
-  EXPECT_THAT(count_feeds(map, config), ElementsAre(6, 48, 47));
+  EXPECT_THAT(count_feeds(map, config), ElementsAre(0, 6, 48, 47));
 }
 
 TEST(ShardMapTest, AReloadMovesNoFeedAndAddsShardsForNewOnes) {
   std::vector<size_t> added_indexes;
-  ShardMap map(Role::kGateway, 4, [&](size_t index) { added_indexes.push_back(index); });
+  ShardMap map(Role::kGateway, 3, [&](size_t index) { added_indexes.push_back(index); });
   map.set_config(create_config(60));
   const NetworkConfig config = create_config(150);
   map.set_config(config);
