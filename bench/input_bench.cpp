@@ -221,8 +221,11 @@ Measurement measure_input(const Options& options, size_t worker_count, size_t fe
   while (sources.size() < kSourcesPerWorker * (is_gateway ? worker_count : 1)) {
     const std::string name = fmt::format("source-{}", sources.size());
     const SourceNode& source = sources.emplace_back(is_gateway ? 1 : kGatewayWorkerCount);
-    config->nodes.push_back(
-        {name, is_gateway ? Role::kIngest : Role::kGateway, "region", name, {get_address(*source.pool)}});
+    config->nodes.push_back({name,
+                             is_gateway ? Role::kIngest : Role::kGateway,
+                             "region",
+                             is_gateway ? name : "",
+                             {get_address(*source.pool)}});
   }
   config->nodes.push_back({"relay", options.role, "region", "", {get_address(*pool)}, {get_loopback_address()}});
   std::vector<std::string> names;
