@@ -32,6 +32,9 @@ ENCODER_COMMAND = """
 ffmpeg -nostdin -v error -re -f lavfi -i testsrc=size=320x180:rate=25 -t 900 -c:v mpeg2video -g 25 \
   -f mpegts 'udp://127.0.0.1:5000?pkt_size=1316' &
 """
+SECOND_PUBLISHER_COMMAND = (
+    "feedrelay publish --profile venue-2.toml --feed match-2 --input udp://127.0.0.1:5002 --spool-dir spool"
+)
 
 
 class Shell:
@@ -114,12 +117,12 @@ def test_guides_run_as_written(shell, install):
     install(shell)
     shell.run_block('test "$(id -u)" != 0')
     describe, start, grant, publish, *changes, revoke = read_blocks("operations.md")
-    check, subscribe, replay = read_blocks("rights-holders.md")
+    check, subscribe, site, reload, switch, replay, follow = read_blocks("rights-holders.md")
     events_path = shell.home / "events.jsonl"
 
     shell.run_block(describe)
     create_hosts(shell)
-    for block in (start, grant, publish, ENCODER_COMMAND, check, subscribe):
+    for block in (start, grant, publish, ENCODER_COMMAND, check, subscribe, site):
         shell.run_block(block)
     listed_hosts = [host for host in (shell.home / "hosts").iterdir() if host.name != SPARE_HOST["name"]]
     for host in listed_hosts:
@@ -133,6 +136,18 @@ def test_guides_run_as_written(shell, install):
     for host in listed_hosts:
         assert (host / "unit.log").read_text().count(" is running on ") == 2, f"{host.name} was not restarted once"
     assert read_events(events_path, "signal_lost") == []
+
+    site_events_path = shell.home / "site.jsonl"
+    shell.run_block(reload)
+    wait_until(lambda: read_events(site_events_path, "outputs_reloaded"), "the site has reloaded its outputs")
+    for block in (SECOND_PUBLISHER_COMMAND, ENCODER_COMMAND.replace("5000", "5002"), switch, follow):
+        shell.run_block(block)
+    [switch_event] = wait_until(lambda: read_events(site_events_path, "output_switched"), "the output has switched")
+    assert (switch_event["output"], switch_event["feed"]) == ("studio-1", "match-2")
+    for url in ("udp://127.0.0.1:6002", "udp://127.0.0.1:6004", "extra-time.ts"):
+        shell.run_block(decode_command.format(url))
+    assert_no_gap(site_events_path)
+
     shell.run_block(revoke)
     wait_until(
         lambda: any(event["reason"] == "certificate_revoked" for event in read_events(events_path, "refused")),

@@ -120,6 +120,7 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
         return kNever;
       }) {
   if (setup_.node.role != Role::kGateway) return;
+  catalog_.emplace(setup_.credentials, relay_, *workers_, control_loop_, telemetry_);
   membership_.emplace(setup_.credentials, setup_.config, relay_, *workers_, telemetry_, control_loop_,
                       std::bind_front(&RelayHost::set_joined_edges, this));
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <thread>
 
+#include "app/daemon/catalog_service.h"
 #include "app/daemon/membership_service.h"
 #include "app/daemon/srt_service.h"
 #include "app/daemon/telemetry_service.h"
@@ -96,6 +97,7 @@ class RelayHost {
   std::deque<WorkerTuner> tuners_;
   NodeMonitor monitor_;
   TelemetryService telemetry_;
+  std::optional<CatalogService> catalog_;        // At a gateway.
   std::optional<MembershipService> membership_;  // At a gateway.
   Timer drain_check_;                            // On worker 0.
   Timer drain_timeout_;                          // On the control loop.

@@ -324,6 +324,7 @@ void Relay::send_telemetry(const std::string& peer, Bytes message) { state_->cor
 void Relay::set_enrollment_handler(EnrollmentHandler handler) {
   state_->core->set_enrollment_handler(std::move(handler));
 }
+void Relay::set_catalog_handler(EnrollmentHandler handler) { state_->core->set_catalog_handler(std::move(handler)); }
 void Relay::send_to_client(PeerId peer, Bytes message) { state_->core->send_to_client(peer, message); }
 
 }  // namespace feedrelay

@@ -71,6 +71,8 @@ class Relay {
   // gateways travel as telemetry.
   using EnrollmentHandler = std::function<void(PeerId peer, const Identity& identity, Bytes message)>;
   void set_enrollment_handler(EnrollmentHandler handler);
+  // A gateway also passes on each CatalogRequest of a rights-holder.
+  void set_catalog_handler(EnrollmentHandler handler);
   void send_to_client(PeerId peer, Bytes message);
 
  private:

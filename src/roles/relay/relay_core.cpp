@@ -1,6 +1,7 @@
 #include "roles/relay/relay_core.h"
 
 #include "control/admission/protocol/admission_policy.h"
+#include "roles/protocol/catalog_messages.h"
 #include "roles/protocol/handover.h"
 
 namespace feedrelay {
@@ -59,12 +60,15 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
   } else if (role_ == Role::kEdge) {
     report_forwarder_.add_client(
         peer, identity, [this, identity](Instant time) { return endpoint_.is_revoked_or_expired(time, identity); });
+  } else if (catalog_handler_) {
+    catalog_clients_[peer] = identity;
   }
   if (admission_) admission_->add_peer(now, peer, identity);
 }
 
 void RelayCore::remove_peer(Instant now, PeerId peer, CloseReason reason) {
   if (enrollment_clients_.erase(peer) > 0) return;
+  catalog_clients_.erase(peer);
   if (const auto name = node_names_.extract(peer)) node_peers_.erase(name.mapped());
   report_forwarder_.remove_client(now, peer, reason);
   if (admission_) admission_->remove_peer(now, peer, reason);
@@ -75,6 +79,8 @@ void RelayCore::receive_message(Instant now, PeerId peer, Bytes message) {
     if (enrollment_handler_) enrollment_handler_(peer, client->second, message);
     return;
   }
+  if (message.front() == CatalogRequest::kType && catalog_clients_.contains(peer))
+    return catalog_handler_(peer, catalog_clients_.at(peer), message);
   const auto name = node_names_.find(peer);
   dispatch_message(now, peer, name != node_names_.end() ? &name->second : nullptr, message);
 }

@@ -49,6 +49,7 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   void set_telemetry_handler(Relay::TelemetryHandler handler) { telemetry_handler_ = std::move(handler); }
   void send_telemetry(const std::string& peer, Bytes message);
   void set_enrollment_handler(Relay::EnrollmentHandler handler) { enrollment_handler_ = std::move(handler); }
+  void set_catalog_handler(Relay::EnrollmentHandler handler) { catalog_handler_ = std::move(handler); }
   void send_to_client(PeerId peer, Bytes message) { host_.send_on_all_paths(peer, message); }
 
  private:
@@ -85,6 +86,8 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   Relay::TelemetryHandler telemetry_handler_;
   Relay::EnrollmentHandler enrollment_handler_;
   absl::flat_hash_map<PeerId, Identity> enrollment_clients_;
+  Relay::EnrollmentHandler catalog_handler_;
+  absl::flat_hash_map<PeerId, Identity> catalog_clients_;
   std::vector<std::string> gateway_names_;  // Of the region.
   ReportForwarder report_forwarder_{[this](Bytes message) {
     for (const std::string& name : gateway_names_) send_telemetry(name, message);

@@ -28,13 +28,13 @@ constexpr Duration kRefusedRedialInterval = 1s;
 constexpr Duration kMaxRefusalInterval = kRefusedRedialInterval + kMinRedialInterval;
 constexpr Duration kRefusalLifetime = 3s;
 
+}  // namespace
+
 std::string get_rejection_reason(CloseReason reason) {
   if (reason == CloseReason::kVersionMismatch) return "protocol_version_mismatch";
   if (reason == CloseReason::kExpired) return "certificate_expired";
   return reason == CloseReason::kRevoked ? "certificate_revoked" : "untrusted";
 }
-
-}  // namespace
 
 Duration get_retransmit_delay(Duration round_trip, uint32_t send_count) {
   const Duration first_delay = scale_duration(round_trip, 1.25) + 15ms;

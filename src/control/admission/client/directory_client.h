@@ -18,6 +18,8 @@ constexpr bool is_rejection(CloseReason reason) {
   return reason == CloseReason::kUntrusted || reason == CloseReason::kExpired || reason == CloseReason::kRevoked ||
          reason == CloseReason::kVersionMismatch;
 }
+// The reason of the verdict, if is_rejection.
+std::string get_rejection_reason(CloseReason reason);
 
 class DirectoryClient {
  public:
