@@ -1,6 +1,6 @@
 """Runs the commands of the guides as written, as a non-root user, with each host in a network namespace of its own.
 
-ssh, sudo and systemctl are the mocks in guide_hosts/; systemd itself only verifies the unit files.
+ssh, sudo, apt-get and systemctl are the mocks in guide_hosts/; systemd itself only verifies the unit files.
 """
 
 import os
@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from host_stalls import assert_no_gap
-from local_network import BIN_DIRECTORY, REPOSITORY, read_events, wait_until
+from local_network import BIN_DIRECTORY, REPOSITORY, describe_profile, read_events, wait_until
 
 AS_NON_ROOT_USER = "setpriv --reuid=nobody --regid=nogroup --clear-groups".split() if os.geteuid() == 0 else []
 # The PID namespace ends every process together with the shell, and the shell ends with pytest.
@@ -28,13 +28,25 @@ ip address add 192.0.2.254/24 dev switch
 ip address add 198.51.100.254/24 dev switch
 """
 SPARE_HOST = {"name": "spare-1", "addresses": ["192.0.2.41:7000"]}  # For a joined edge.
+ADDED_REGION_HOSTS = [
+    {"name": name, "addresses": [f"192.0.2.{number}:7000", f"198.51.100.{number}:7000"]}
+    for number, name in enumerate(["gateway-sa-1", "gateway-sa-2", "edge-sa-1", "edge-sa-2"], 51)
+]
 ENCODER_COMMAND = """
 ffmpeg -nostdin -v error -re -f lavfi -i testsrc=size=320x180:rate=25 -t 900 -c:v mpeg2video -g 25 \
   -f mpegts 'udp://127.0.0.1:5000?pkt_size=1316' &
 """
 SECOND_PUBLISHER_COMMAND = (
-    "feedrelay publish --profile venue-2.toml --feed match-2 --input udp://127.0.0.1:5002 --spool-dir spool"
+    "feedrelay publish --profile venue.toml --feed match-2 --input udp://127.0.0.1:5002 --spool-dir spool"
 )
+LATER_PACKAGE_COMMANDS = r"""
+mkdir -p later/DEBIAN later/usr/bin
+printf '%s: %s\n' Package feedrelay Version 99.0.0 Architecture all Maintainer - Description - > later/DEBIAN/control
+printf '#!/bin/sh\nexec ~/feedrelay-later-release "$@"\n' > later/usr/bin/feedrelay
+chmod -R 755 later
+dpkg-deb --build later feedrelay.deb
+"""
+DECODE_COMMAND = "ffmpeg -nostdin -v error -i {} -frames:v 25 -f framecrc - | grep -c ^0, | grep -x 25"
 
 
 class Shell:
@@ -77,9 +89,19 @@ def install_from_source(shell):
         Path(os.environ["FEEDRELAY_COMPILED_MARKER"]).touch()
 
 
+def create_later_package(shell):
+    """Writes feedrelay.deb. Its program only starts the later release, so that 17 hosts unpack it quickly."""
+    shutil.copy(BIN_DIRECTORY / "feedrelay-later-release", shell.home)
+    shell.run_block(LATER_PACKAGE_COMMANDS)
+
+
+def read_nodes(shell):
+    return tomllib.loads((shell.home / "net/network.toml").read_text())["nodes"]
+
+
 def create_hosts(shell):
     shell.run_block(CLIENT_HOST_COMMANDS)
-    for node in [*tomllib.loads((shell.home / "net/network.toml").read_text())["nodes"], SPARE_HOST]:
+    for node in [*read_nodes(shell), SPARE_HOST, *ADDED_REGION_HOSTS]:
         name = node["name"]
         ips = {address.split(":")[0] for address in node["addresses"] + node.get("bulk_addresses", [])}
         commands = [
@@ -117,22 +139,29 @@ def test_guides_run_as_written(shell, install):
     install(shell)
     shell.run_block('test "$(id -u)" != 0')
     describe, start, grant, publish, *changes, revoke = read_blocks("operations.md")
-    check, subscribe, site, reload, switch, replay, follow = read_blocks("rights-holders.md")
+    record_srt, check, subscribe, site, reload, switch, replay, follow = read_blocks("rights-holders.md")
     events_path = shell.home / "events.jsonl"
 
     shell.run_block(describe)
     create_hosts(shell)
     for block in (start, grant, publish, ENCODER_COMMAND, check, subscribe, site):
         shell.run_block(block)
-    listed_hosts = [host for host in (shell.home / "hosts").iterdir() if host.name != SPARE_HOST["name"]]
+    listed_hosts = [shell.home / "hosts" / node["name"] for node in read_nodes(shell)]
     for host in listed_hosts:
         assert {path.name for path in (host / "etc").rglob("*.toml")} == {"network.toml", f"{host.name}.toml"}
     wait_until(lambda: read_events(events_path, "accepted"), "the subscription is accepted")
-    decode_command = "ffmpeg -nostdin -v error -i {} -frames:v 25 -f framecrc - | grep -c ^0, | grep -x 25"
-    shell.run_block(decode_command.format("udp://127.0.0.1:6000"))
+    shell.run_block(DECODE_COMMAND.format("udp://127.0.0.1:6000"))
+    first_expiry = describe_profile(shell.home / "profile.toml")["expires"]
 
-    for block in (*changes, replay, decode_command.format("match-1.ts")):
+    create_later_package(shell)
+    for block in (*changes, replay, DECODE_COMMAND.format("match-1.ts"), record_srt, DECODE_COMMAND.format("srt.ts")):
         shell.run_block(block)
+    assert describe_profile(shell.home / "profile.toml")["expires"] > first_expiry
+    assert describe_profile(shell.home / "profiles/tv-north.toml")["windows"] == "2"
+    versions = (shell.home / "versions.txt").read_text()
+    assert all(re.search(rf"{host.name} .* 99\.0\.0", versions) for host in listed_hosts), versions
+    shell.run_block("feedrelay subscribe --profile canal-3.toml --feed match-1 --output udp://127.0.0.1:6006")
+    shell.run_block(DECODE_COMMAND.format("udp://127.0.0.1:6006"))
     for host in listed_hosts:
         assert (host / "unit.log").read_text().count(" is running on ") == 2, f"{host.name} was not restarted once"
     assert read_events(events_path, "signal_lost") == []
@@ -145,7 +174,7 @@ def test_guides_run_as_written(shell, install):
     [switch_event] = wait_until(lambda: read_events(site_events_path, "output_switched"), "the output has switched")
     assert (switch_event["output"], switch_event["feed"]) == ("studio-1", "match-2")
     for url in ("udp://127.0.0.1:6002", "udp://127.0.0.1:6004", "extra-time.ts"):
-        shell.run_block(decode_command.format(url))
+        shell.run_block(DECODE_COMMAND.format(url))
     assert_no_gap(site_events_path)
 
     shell.run_block(revoke)
