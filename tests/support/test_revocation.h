@@ -16,7 +16,7 @@ inline Revocation sign_amendment_entry(const std::string& serial, const Rights& 
   return sign_revocation({.serial = serial,
                           .state = CertificateState::kResumed,
                           .version = version,
-                          .name = "holder-" + serial.substr(12),
+                          .name = "holder-" + serial.substr(serial.size() - 4),
                           .amendment = encode_rights(rights).value()},
                          authority);
 }

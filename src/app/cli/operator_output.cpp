@@ -32,7 +32,8 @@ void add_json_flag(CLI::App& command, bool& is_json) {
 }
 
 ExitStatus report_failure_lines(ExitStatus status, const Error& error) {
-  for (const absl::string_view line : absl::StrSplit(error.message, '\n')) report_failure(status, {std::string(line)});
+  const std::vector<std::string> lines = absl::StrSplit(error.message, '\n');
+  for (const std::string& line : lines) report_failure(status, {line});
   return status;
 }
 

@@ -150,15 +150,15 @@ ExitStatus PublishSession::run() {
   NodeMonitor monitor;
   monitor.add_worker(loop_, network_, [this](Instant now) { return publisher_.get_status(now); });
   const Sampler<Sample> sampler(loop_, [this](Instant now) { return take_sample(now); });
-  const auto admin_server =
-      AdminServer::start({setup_.admin_address, setup_.feed, "publisher", [&](StatusReport& report) {
-                            monitor.write_status(report);
-                            write_link_problems(monitor.get_sample().status.links, setup_.interfaces, report);
-                            write_status(*sampler.get_latest(), report);
-                            write_certificate_status(setup_.credentials.get_identity(), read_wall_clock(), report);
-                            write_revocation_status(setup_.credentials.get_revocations(), read_wall_clock(), report);
-                            if (!spool_root_.empty()) write_disk_status(spool_root_, report);
-                          }});
+  const auto admin_server = AdminServer::start(
+      {setup_.admin_address, setup_.feed, "publisher", [&](StatusReport& report) {
+         monitor.write_status(report);
+         write_link_problems(monitor.get_sample().status.links, setup_.interfaces, report);
+         write_status(*sampler.get_latest(), report);
+         write_certificate_status(AmendedIdentity(setup_.credentials).get(), read_wall_clock(), report);
+         write_revocation_status(setup_.credentials.get_revocations(), read_wall_clock(), report);
+         if (!spool_root_.empty()) write_disk_status(spool_root_, report);
+       }});
   if (!admin_server) return report_setup_failure(admin_server.error());
   loop_.run();
   const ExitStatus status = finish();

@@ -31,7 +31,7 @@ Result<std::string> decode_text(std::string_view bytes) {
   if (bytes.starts_with("PK\x03\x04") || bytes.starts_with("\xD0\xCF\x11\xE0"))
     return make_error("this is a spreadsheet's own format; save the sheet as CSV");
   const bool is_utf16 = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
-  const Result<std::string> text = is_utf16 ? decode_utf16(std::string(bytes)) : std::string(bytes);
+  Result<std::string> text = is_utf16 ? decode_utf16(std::string(bytes)) : std::string(bytes);
   if (!text) return text;
   if (text->find('\0') != std::string::npos) return make_error("the file has NUL bytes; save it as CSV in UTF-8");
   // The last four are a byte order mark, a zero-width space, and two no-break spaces.
