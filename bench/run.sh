@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Usage: run.sh compare_peers|large_feed|size_nodes|time_endpoints [OPTION...]
+# Usage: run.sh compare_peers|large_feed|site_cost|size_nodes|time_endpoints [OPTION...]
 # Installs and builds what a benchmark in media/ needs, and runs it. --help lists its options.
 set -euo pipefail
 repository=$(dirname "$0")/..
-benchmark=${1:?expected compare_peers, large_feed, size_nodes or time_endpoints}
+benchmark=${1:?expected compare_peers, large_feed, site_cost, size_nodes or time_endpoints}
 
 "$repository/scripts/build.sh"
 "$repository/scripts/install-packages.sh" bench

@@ -30,11 +30,27 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Instant deadline) {
-  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
-  wait_for_events(std::min(deadline, poll_deadline_));
+  wait_for_events(std::min(deadline, get_deadline()));
   run_watchers();
   run_timers();
   run_pollers();
+}
+
+std::optional<Instant> EventLoop::run_without_waiting(bool has_input) {
+  const Instant wait_end = std::min(read_monotonic_clock(), get_deadline() + kTimerLatency);
+  if (wait_end > return_time_) wait_time_ += wait_end - return_time_;
+  if (has_input) read_events(0ns);
+  run_watchers();
+  run_timers();
+  run_pollers();
+  return_time_ = read_monotonic_clock();
+  if (!is_stopping_.exchange(false)) return get_deadline();
+  run_pollers();
+  return std::nullopt;
+}
+
+Instant EventLoop::get_deadline() const {
+  return timers_.empty() ? poll_deadline_ : std::min(poll_deadline_, timers_.begin()->first);
 }
 
 void EventLoop::stop() {

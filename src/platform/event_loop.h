@@ -10,6 +10,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,6 +35,10 @@ class EventLoop {
   void run();
   // Runs one iteration, which sleeps until `deadline` at the latest.
   void run_once(Instant deadline = kNever);
+  // For a host that waits on behalf of the loop, until get_descriptor is readable (`has_input`) or until the deadline
+  // that the last call has returned. Runs one iteration. Returns nullopt when run would have returned.
+  std::optional<Instant> run_without_waiting(bool has_input);
+  int get_descriptor() const { return epoll_.get(); }
   void stop();
   // Runs `task` on the loop's thread, in the order posted.
   void post(Callback task);
@@ -59,6 +64,7 @@ class EventLoop {
   friend class Poller;
   using TimerQueue = std::multimap<Instant, Timer*>;
 
+  Instant get_deadline() const;
   void wait_for_events(Instant deadline);
   void read_events(Duration timeout);
   void run_watchers();
@@ -86,6 +92,7 @@ class EventLoop {
 
   Instant measurement_start_;
   Duration wait_time_{};
+  Instant return_time_ = kNever;  // Of run_without_waiting.
 };
 
 // Calls `on_ready` in every iteration in which `descriptor` is ready (level-triggered). The descriptor must support

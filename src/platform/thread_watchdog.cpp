@@ -19,9 +19,10 @@ constexpr Duration kMaxCheckInterval = 100ms;
 
 }  // namespace
 
-ThreadWatchdog::ThreadWatchdog(const SleepState& sleep, std::function<void()> wake)
+ThreadWatchdog::ThreadWatchdog(const SleepState& sleep, std::function<void()> wake, std::function<void()> on_running)
     : sleep_(sleep),
       wake_(std::move(wake)),
+      on_running_(std::move(on_running)),
       thread_id_(gettid()),
       thread_([this](const std::stop_token& stop) { watch_deadlines(stop); }) {}
 
@@ -36,6 +37,7 @@ void ThreadWatchdog::watch_deadlines(const std::stop_token& stop) const {
     const Duration time_left = deadline + kMaxLateness - now;
     const int core = sched_getcpu();
     const bool is_overdue = time_left <= 0s && deadline != kLongAgo;
+    if (deadline == kLongAgo) on_running_();
     if (is_overdue) move_thread_to(core);
     if (is_overdue || core == sleep_.get_core()) leave_core(core);
     condition.wait_for(lock, stop, time_left > 0s ? std::min(time_left, kMaxCheckInterval) : kMaxLateness,

@@ -15,8 +15,10 @@ namespace feedrelay {
 // Watches the thread that constructs it, from a thread that stays on other cores.
 class ThreadWatchdog {
  public:
-  // `wake` ends the watched thread's sleep, and is called on the other thread.
-  ThreadWatchdog(const SleepState& sleep, std::function<void()> wake);
+  // `wake` ends the watched thread's sleep, and `on_running` is told of each check that finds it awake. Both are called
+  // on the other thread.
+  ThreadWatchdog(
+      const SleepState& sleep, std::function<void()> wake, std::function<void()> on_running = [] {});
 
  private:
   void watch_deadlines(const std::stop_token& stop) const;
@@ -26,6 +28,7 @@ class ThreadWatchdog {
 
   const SleepState& sleep_;
   const std::function<void()> wake_;
+  const std::function<void()> on_running_;
   const pid_t thread_id_;
   std::jthread thread_;
 };

@@ -32,6 +32,18 @@ TEST(ThreadWatchdog, WakesAnOverdueThreadOnOneCoreAndRestoresTheAffinity) {
   EXPECT_EQ(count_available_cores(), core_count);
 }
 
+TEST(ThreadWatchdog, ReportsAThreadThatRuns) {
+  const SleepState sleep;
+  std::atomic<bool> is_reported = false;
+  const auto on_running = [&] {
+    is_reported = true;
+    is_reported.notify_one();
+  };
+  const ThreadWatchdog watchdog(
+      sleep, [] { ADD_FAILURE() << "the thread was woken"; }, on_running);
+  is_reported.wait(false);
+}
+
 TEST(ThreadWatchdog, IgnoresAThreadThatRunsOrIsNotDue) {
   SleepState sleep;
   const ThreadWatchdog watchdog(sleep, [] { ADD_FAILURE() << "the thread was woken"; });

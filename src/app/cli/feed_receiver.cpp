@@ -7,6 +7,8 @@
 #include "media/common/write_deadline.h"
 #include "platform/real_time_priority.h"
 #include "platform/time_slice.h"
+#include "platform/worker_pool.h"
+#include "transport/link/timing.h"
 
 namespace feedrelay {
 namespace {
@@ -16,14 +18,23 @@ constexpr Duration kGapMemory = 3s;
 
 }  // namespace
 
+LoopPool::Options create_release_pool_options() {
+  return {count_available_cores(), [] {
+            request_short_time_slice();
+            WriteDeadline::prepare_thread();
+            request_real_time_priority();
+          }};
+}
+
 FeedReceiver::FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
-                           std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor)
+                           std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor, LoopPool& pool)
     : feed_(options.subscriber.feed),
       finishes_outputs_at_end_(options.finishes_outputs_at_end),
       on_change_(std::move(options.on_change)),
       events_(events.add_field("feed", feed_)),
       network_(std::move(network)),
       monitor_(monitor),
+      pool_(pool),
       subscriber_(network_->create_environment(credentials), std::move(options.subscriber), *this),
       sampler_(loop_, [this](Instant now) { return create_sample(now); }) {
   monitor_.add_worker(loop_, network_->get_udp_network(), [this](Instant now) { return subscriber_.get_status(now); });
@@ -35,7 +46,7 @@ FeedReceiver::~FeedReceiver() {
 }
 
 void FeedReceiver::run_task(const EventLoop::Callback& task) {
-  if (!thread_.joinable()) return task(read_monotonic_clock());
+  if (!first_thread_.joinable()) return task(read_monotonic_clock());
   FEEDRELAY_CHECK(!is_stop_requested_);
   const auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
@@ -74,15 +85,11 @@ void FeedReceiver::change_entries(const std::function<void()>& change) {
 }
 
 void FeedReceiver::start() {
-  if (thread_.joinable() || is_stop_requested_) return;
-  thread_ = std::thread([this] {
-    receive_feed();
-    has_ended_ = true;
-    if (finishes_outputs_at_end_ || is_stop_requested_) finish_outputs();
-    on_change_();
-    // The samplers and the tasks go on while other feeds run.
-    while (!is_stop_requested_) loop_.run();
-  });
+  if (first_thread_.joinable() || is_stop_requested_) return;
+  hosted_subscriber_.emplace(loop_, network_->get_udp_network(), subscriber_);
+  // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
+  delivery_poller_.emplace(loop_, [this](Instant now) { return poll_outputs(now); });
+  first_thread_ = std::thread([this] { wait_for_acceptance(); });
 }
 
 void FeedReceiver::apply_profile(const ProfileUpdate& update) {
@@ -103,7 +110,8 @@ void FeedReceiver::request_stop() {
 
 void FeedReceiver::join() {
   request_stop();
-  if (thread_.joinable()) thread_.join();
+  if (first_thread_.joinable()) first_thread_.join();
+  if (last_thread_.valid()) last_thread_.get().join();
 }
 
 Verdict FeedReceiver::get_verdict() const {
@@ -111,16 +119,38 @@ Verdict FeedReceiver::get_verdict() const {
   return verdict_;
 }
 
-void FeedReceiver::receive_feed() {
-  const HostedNode hosted_subscriber(loop_, network_->get_udp_network(), subscriber_);
-  // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
-  const Poller delivery_poller(loop_, [this](Instant now) { return poll_outputs(now); });
-  request_short_time_slice();
-  WriteDeadline::prepare_thread();
-  loop_.run();
-  watchdog_.reset();
+// At normal priority, because the first handshakes would hold a core against the releases of other feeds.
+void FeedReceiver::wait_for_acceptance() {
+  while (!was_accepted_ && !is_ending_ && !is_stop_requested_) loop_.run_once();
+  if (!was_accepted_) return end_feed();
+  loop_.post([this](Instant) {
+    spdlog::info("feed \"{}\" is released at {} priority", feed_,
+                 request_real_time_priority() ? "real-time" : "normal");
+  });
+  const auto last_thread = std::make_shared<std::promise<std::thread>>();
+  last_thread_ = last_thread->get_future();
+  const auto get_max_input_wait = [this] {
+    return subscriber_.get_feed().get_parameters().delay > kLongDelay ? kLongDelayBatchingInterval : 0s;
+  };
+  pool_.add_loop(loop_, {get_max_input_wait,
+                         [this, last_thread] { last_thread->set_value(std::thread([this] { end_feed(); })); }});
+}
+
+void FeedReceiver::end_feed() {
   subscriber_.close();
   subscriber_.poll(read_monotonic_clock());
+  delivery_poller_.reset();
+  hosted_subscriber_.reset();
+  has_ended_ = true;
+  if (finishes_outputs_at_end_ || is_stop_requested_) finish_outputs();
+  on_change_();
+  // The samplers and the tasks go on while other feeds run.
+  while (!is_stop_requested_) loop_.run();
+}
+
+void FeedReceiver::request_end() {
+  is_ending_ = true;
+  loop_.stop();
 }
 
 Instant FeedReceiver::poll_outputs(Instant now) {
@@ -131,7 +161,7 @@ Instant FeedReceiver::poll_outputs(Instant now) {
     if (entry.destination->has_ended() && !std::exchange(entry.is_end_reported, true)) on_change_();
     failed_count += entry.destination->has_failed() ? 1 : 0;
   }
-  if (failed_count > 0 && failed_count == entries_.size()) loop_.stop();
+  if (failed_count > 0 && failed_count == entries_.size()) request_end();
   if (entries_.size() > 1) loss_counter_.review(now, list_output_losses());
   return deadline;
 }
@@ -178,11 +208,8 @@ void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
   }
   events_.write_verdict(feed_, verdict);
   on_change_();
-  if (verdict.is_final_refusal()) loop_.stop();
-  if (verdict.decision != Decision::kAccepted || was_accepted_.exchange(true)) return;
-  // Only now, because the first handshakes would hold a core against the releases of other subscribers.
-  spdlog::info("feed \"{}\" is released at {} priority", feed_, request_real_time_priority() ? "real-time" : "normal");
-  watchdog_.emplace(loop_.get_sleep_state(), [this] { loop_.post([](Instant) {}); });
+  if (verdict.is_final_refusal()) request_end();
+  if (verdict.decision == Decision::kAccepted) was_accepted_ = true;
 }
 
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <future>
 #include <optional>
 #include <thread>
 
@@ -11,7 +12,7 @@
 #include "media/endpoints/destination.h"
 #include "operations/monitoring/node_monitor.h"
 #include "platform/client_network.h"
-#include "platform/thread_watchdog.h"
+#include "platform/loop_pool.h"
 #include "roles/subscriber/output_loss_counter.h"
 #include "roles/subscriber/subscriber.h"
 
@@ -32,8 +33,12 @@ struct FeedSample {
   }
 };
 
-// Each has a thread of its own, so that a handshake or a catch-up never delays the releases of another feed. Its owner
-// makes one call at a time.
+// The threads that release the packets of a site's feeds.
+LoopPool::Options create_release_pool_options();
+
+// "The feed's thread" is the one that runs its event loop. From the acceptance to the end, that is one of a pool's.
+// Before and after, the feed has a thread of its own, for its first handshakes and for outputs that block as they
+// finish. Its owner makes one call at a time.
 class FeedReceiver final : private SubscriberListener {
  public:
   struct Options {
@@ -45,7 +50,7 @@ class FeedReceiver final : private SubscriberListener {
 
   // `monitor` has the feed's state for as long as the receiver exists.
   FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
-               std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor);
+               std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor, LoopPool& pool);
   ~FeedReceiver() override;
 
   // Runs `task` while the feed's thread does nothing else, and returns afterwards. `task` must not block.
@@ -90,7 +95,9 @@ class FeedReceiver final : private SubscriberListener {
     Instant unread_time = kLongAgo;
   };
 
-  void receive_feed();
+  void wait_for_acceptance();
+  void request_end();
+  void end_feed();
   Instant poll_outputs(Instant now);
   void finish_outputs();
   void change_entries(const std::function<void()>& change);
@@ -122,6 +129,7 @@ class FeedReceiver final : private SubscriberListener {
   EventWriter events_;
   std::unique_ptr<ClientNetwork> network_;
   NodeMonitor& monitor_;
+  LoopPool& pool_;
   EventLoop loop_;
   std::vector<Entry> entries_;
   OutputLossCounter loss_counter_;
@@ -135,11 +143,15 @@ class FeedReceiver final : private SubscriberListener {
   Instant gap_time_ = kLongAgo;
   Subscriber subscriber_;
   Sampler<FeedSample> sampler_;
-  std::optional<ThreadWatchdog> watchdog_;
+  // Both exist from start to end_feed.
+  std::optional<HostedNode> hosted_subscriber_;
+  std::optional<Poller> delivery_poller_;
+  bool is_ending_ = false;  // After a final refusal, or the failure of all outputs.
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> was_accepted_ = false;
   std::atomic<bool> has_ended_ = false;
-  std::thread thread_;
+  std::thread first_thread_;
+  std::future<std::thread> last_thread_;  // Valid once first_thread_ has passed the loop to the pool.
 };
 
 }  // namespace feedrelay

@@ -213,8 +213,9 @@ FeedReceiver* Site::find_or_add_receiver(const std::string& feed) {
   FeedReceiver::Options options{.subscriber = {feed, gateways_, options_.release_granularity, budget_, SIZE_MAX},
                                 .finishes_outputs_at_end = !options_.has_named_outputs,
                                 .on_change = options_.on_change};
+  options.subscriber.aligns_releases = options_.has_budget;
   Subscription subscription{
-      std::make_unique<FeedReceiver>(std::move(options), credentials_, events_, std::move(*network), monitor_),
+      std::make_unique<FeedReceiver>(std::move(options), credentials_, events_, std::move(*network), monitor_, pool_),
       std::make_unique<UnsentReportFiles>(options_.profile_path, credentials_.get_identity().serial, feed)};
   for (const UnsentReport& report : subscription.report_files->get_loaded_reports())
     subscription.receiver->add_unsent_report(report);

@@ -90,6 +90,7 @@ class Site {
   const std::vector<std::string> interfaces_;
   const EventWriter events_;
   const std::shared_ptr<SiteBudget> budget_;
+  LoopPool pool_{create_release_pool_options()};
   mutable std::mutex mutex_;  // Guards all below.
   Credentials credentials_;
   std::vector<NodeContact> gateways_;
