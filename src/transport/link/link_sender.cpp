@@ -50,9 +50,7 @@ LinkSender::LinkSender(Instant now, Scheduler& scheduler, Connection& connection
       paths_(scheduler.draw_seed()),
       redundancy_(paths_, load_, scheduler.get_policy(),
                   [this](Instant time, uint8_t path_index, std::span<const Packet* const> packets) {
-                    scheduler_.get_counters().redundant_packets += packets.size();
-                    if (scheduler_.get_policy().bonding != BondingMode::kBroadcast)
-                      rescue_bucket_.consume(static_cast<double>(sum_wire_sizes(packets)));
+                    count_redundancy(packets);
                     send_packets(time, path_index, packets, false);
                   }),
       last_report_time_(now),
@@ -282,7 +280,15 @@ bool LinkSender::send_batch(Instant now, size_t max_packets) {
   // Appending the progress message to a batch saves a system call.
   const bool adds_progress = can_append_progress() && is_progress_due(now);
   if (can_afford_tag_lists(paths_.get_path(*path_index), time_left)) connection_.allow_tag_lists(now);
-  send_packets(now, *path_index, batch.get_packets(), adds_progress);
+  if (const auto copies = redundancy_.take_copies(now, *path_index, kMaxBurstPackets - batch.size); copies.empty()) {
+    send_packets(now, *path_index, batch.get_packets(), adds_progress);
+  } else {
+    std::vector<const Packet*> packets;
+    for (const PacketRef& copy : copies) packets.push_back(copy.get());
+    count_redundancy(packets);
+    packets.insert(packets.end(), batch.get_packets().begin(), batch.get_packets().end());
+    send_packets(now, *path_index, packets, adds_progress);
+  }
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
@@ -333,6 +339,12 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
   connection_.send_media(path_index, packets, message);
 }
 
+void LinkSender::count_redundancy(std::span<const Packet* const> packets) {
+  scheduler_.get_counters().redundant_packets += packets.size();
+  if (scheduler_.get_policy().bonding != BondingMode::kBroadcast)
+    rescue_bucket_.consume(static_cast<double>(sum_wire_sizes(packets)));
+}
+
 // Where capacity is short, copies cause the loss and the lag that call for more copies.
 bool LinkSender::may_protect(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) const {
   const Path& path = paths_.get_path(path_index);
@@ -363,7 +375,8 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
               .is_repair = is_repair,
               .time_left = may_rescue && (is_repair || !scheduler_.is_late()) ? margin - stream.get_demand().reserve
                                                                               : get_planned_time_left(stream, margin),
-              .is_behind = pacing_bucket_.get_balance() < 0});
+              .is_behind = pacing_bucket_.get_balance() < 0,
+              .saves_sends = scheduler_.is_late() && !scheduler_.is_pacing() && paths_.get_count() == 1});
   }
 }
 

@@ -143,17 +143,34 @@ PathList RedundancySender::send_on_other_paths(Instant now, const Transmission& 
   return used_paths;
 }
 
-// Spreads the copies over the first half of the time left. They take the paths in turn.
+// Spreads the copies over the first half of the time left. They take the paths in turn. Those that
+// wait for a batch leave by themselves only if none has come.
 void RedundancySender::schedule_copies(Instant now, const Transmission& transmission, size_t copy_count) {
   const Duration spacing = std::min(transmission.time_left / static_cast<int64_t>(2 * copy_count), kMaxSpacing);
+  const Duration batch_wait = transmission.saves_sends ? transmission.time_left * 3 / 4 : 0s;
   const PathList& ranking = paths_.get_ranking();
   for (size_t copy = 1; copy <= copy_count; ++copy) {
     DelayedSend send{.path_index = ranking[policy_.bonding == BondingMode::kBackup ? 0 : copy % ranking.size()],
                      .is_small = transmission.packets.size() <= kMaxSmallPacketCount,
-                     .expiry = now + transmission.time_left};
+                     .awaits_batch = transmission.saves_sends,
+                     .expiry = now + transmission.time_left + batch_wait};
     for (const Packet* packet : transmission.packets) send.packets.emplace_back(packet);
-    delayed_sends_.emplace(now + spacing * static_cast<int64_t>(copy), std::move(send));
+    delayed_sends_.emplace(now + std::max(batch_wait, spacing * static_cast<int64_t>(copy)), std::move(send));
   }
+}
+
+std::vector<PacketRef> RedundancySender::take_copies(Instant now, uint8_t path_index, size_t max_count) {
+  std::vector<PacketRef> copies;
+  if (delayed_sends_.empty() || paths_.get_path(path_index).has_limited_credit(now)) return copies;
+  std::erase_if(delayed_sends_, [&](const auto& entry) {
+    const DelayedSend& send = entry.second;
+    const bool is_taken = send.awaits_batch && send.path_index == path_index &&
+                          (send.is_small || !paths_.is_constrained()) &&
+                          copies.size() + send.packets.size() <= max_count;
+    if (is_taken) copies.insert(copies.end(), send.packets.begin(), send.packets.end());
+    return is_taken;
+  });
+  return copies;
 }
 
 void RedundancySender::add_to_blocks(Instant now, const Transmission& transmission, const PathList& used_paths) {

@@ -37,6 +37,8 @@ class RedundancySender {
     bool is_repair = false;
     Duration time_left{};    // To the earliest slot, less the delay of this and the remaining hops.
     bool is_behind = false;  // The link is waiting for its pacing rate.
+    // The worker lacks CPU time, and a send costs as much as 20 packets do. Copies then wait for the next batch.
+    bool saves_sends = false;
   };
 
   // `paths`, `load` and `policy` outlive this object.
@@ -44,6 +46,8 @@ class RedundancySender {
       : paths_(paths), load_(load), policy_(policy), send_(std::move(send)) {}
 
   void protect_packets(Instant now, const Transmission& transmission);
+  // At most `max_count` copies that wait for a batch on this path. The caller sends them.
+  std::vector<PacketRef> take_copies(Instant now, uint8_t path_index, size_t max_count);
   void handle_timers(Instant now);
   Instant get_deadline() const;
 
@@ -60,6 +64,7 @@ class RedundancySender {
   struct DelayedSend {
     uint8_t path_index = 0;
     bool is_small = false;  // It protects a few packets.
+    bool awaits_batch = false;
     Instant expiry;
     std::vector<PacketRef> packets;
   };
