@@ -182,7 +182,9 @@ void UplinkMeter::attribute_loss_to_sites(Instant now) {
 void UplinkMeter::raise_limit(Instant now, Duration elapsed, const Measurement& measurement) {
   const double slow_growth = std::min(kGrowthAcceleration * to_seconds(now - cut_time_), kFastGrowth);
   // The further the limit has passed the measured rate without loss, the less that rate says about the present one.
-  const double fast_growth = kFastGrowth * std::clamp(limit_ / confirmed_rate_, 1.0, kIneffectiveFactor);
+  // Near that rate, loss is likely, and is reported two steps late.
+  const double ratio = limit_ / confirmed_rate_;
+  const double fast_growth = kFastGrowth * std::clamp(std::min(2 * ratio - 1.5, ratio), 0.5, kIneffectiveFactor);
   limit_ = limit_ * std::exp((measurement.has_waiting_subscriptions ? fast_growth : slow_growth) * to_seconds(elapsed));
   if (limit_ > measurement.demand * kIneffectiveFactor && !measurement.has_waiting_subscriptions) lift_limit();
 }
