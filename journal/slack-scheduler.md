@@ -70,6 +70,12 @@ two feeds displaced each other three times in a second until it was frozen. A re
 | A cut at the floor keeps 5% more, and a late worker copies its repairs sooner | 3 of 24 |
 | A late worker's progress message settles the batch that it ends, and not only the one before | 0 of 24, with 29 to 48% suspended |
 
+**Copies of repairs were a fifth of the work at the floor.** `cpu-shortage` suspended about 65% on real processes, against 16 to 46% at 7e57dec. A copy with 600
+subscriptions on a loaded host showed the output falling by a quarter as the slack ran out: with fewer than three rounds left, each batch's repairs got two copies, each with its own
+timer and send. Every such fall caused another cut. The most suspended at once, in single runs: 55 to 77% in six; 36, 40 and 50% without any copies; 36, 62 and 67% with
+the copies appended to the link's next batch, which is the design now. That host's capacity varied by a quarter from second to second, so the gain is not established there.
+Raising the limit while links are cut, together with ignoring a starved link above the median floor, gave 47, 52 and 59%, but failed 7 of 12 seeds of `small-cpu-shortage`.
+
 ## Wrong guesses
 
 - That the allowance for a stall's aftermath could go, since reading input now counts as work. Messages do not, and gateways

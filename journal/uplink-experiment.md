@@ -54,11 +54,19 @@ the others changes. A reference site must first receive its declared rate, and t
 | With it, once the common loss has ended | 9; 988 | 0 | 68; 60,585 |
 | With it, once one site of an eighth has recovered | 14; 3,278 | 3 | 52; 37,465 |
 | The same with most of those sites | 9; 642 | 0 | 63; 92,198 |
-| One site of a quarter, against its declared rate (chosen) | 19; 1,116 | 0 | 57; 49,138 |
+| One site of a quarter, against its declared rate | 19; 1,116 | 0 | 57; 49,138 |
+| And half the growth near the confirmed rate | 19; 1,260 | 1 | 57; 54,306 |
+| And rates on the receiver's clock, from 12 packets on (chosen) | 18; 1,223 | 0 | 65; 67,737 |
+| The same from 24 packets on | 18; 1,311 | 0 | 67; 85,276 |
 
 The price is 0.3 s more until a true shortage is confirmed. Subscriptions that would have been suspended by then report a gap first.
 `most-sites-policed` passes 72 of 72 runs with six different hashes.
 
+The slower growth ends the single misses in `uplink-shortage`, where a probe overshot by half while the links were at their floor.
+Policers just below a slow feed's rate may still pass the test by chance: it rests on a few dozen packets there.
+
+- A relapse window of 100 ms without settling: 4 false confirmations.
+- Resuming only within the limit of two windows ago: no fewer failures, and later recovery.
 - Forgetting the paths' congestion at each cut: 48 of 160 short uplinks failed, not 26. Unpaced links overflow the queue, and their loss is not sampled.
 - Comparing with the feed's measured rate: false confirmations in a fifth of the runs of `most-sites-policed`, all after the feed's end.
 - Hashing the certificate's serial: simulations were no longer deterministic, because serials are random.

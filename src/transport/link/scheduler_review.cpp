@@ -164,13 +164,14 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
     Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
     auto [reported_packets, lost_packets] = path.take_loss_sample();
     const Instant start_time = std::exchange(link->loss_sample_time_, path.get_confirmed_time());
+    const Instant receive_time = std::exchange(link->loss_sample_receive_time_, path.get_receive_time());
     const uint64_t start_bytes = std::exchange(link->loss_sample_bytes_, path.get_received_bytes());
     if (start_time < uplink_cut_time_) {
       reported_packets = lost_packets = 0;
       link->loss_ = {};
     } else if (is_uplink_experiment_ && policy_.is_last_hop && link->has_backlog_) {
       link->loss_.delivered_bytes += static_cast<double>(link->loss_sample_bytes_) - static_cast<double>(start_bytes);
-      link->loss_.required_bytes += link->load_.demand.get_bytes(link->loss_sample_time_ - start_time);
+      link->loss_.required_bytes += link->load_.demand.get_bytes(path.get_receive_time() - receive_time);
     }
     uplink_sample_.reported_packets += reported_packets;
     link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;

@@ -23,6 +23,8 @@ constexpr double kMaxMeanLossSpread = 2;
 constexpr Duration kSiteRetention = 1min;
 // A site with fewer, such as a newcomer or one that waits for its turn, is no evidence that the uplink has room.
 constexpr double kMinReportedPackets = 4;
+// Fewer pass a policer by chance.
+constexpr double kMinRecoveryPackets = 12;
 // The keys are hashes, so this selects a quarter of the sites.
 constexpr uint64_t kLastCommonReferenceSite = UINT64_MAX / 4;
 
@@ -106,7 +108,8 @@ void SiteLossTracker::review_reference_sites(Instant now, Summary& summary) {
     if (!site.has_evidence(now) || !site.had_loss) continue;
     if (compute_loss(site.current) > kCongestionLoss) {
       summary.has_relapsed_site |= site.has_recovered;
-    } else if (site.current.delivered_bytes >= site.current.required_bytes) {
+    } else if (site.current.reported_packets >= kMinRecoveryPackets &&
+               site.current.delivered_bytes >= site.current.required_bytes) {
       summary.has_recovered_site = site.has_recovered = true;
     }
   }
