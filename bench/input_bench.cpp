@@ -2,6 +2,7 @@
 // protocol. Its upstream makes the packets itself, on threads of its own. Every packet is decrypted and checked.
 // docs/performance.md has results.
 
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -87,9 +88,11 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
   void add_frame(Instant now, Source& source) {
     const WallTime timestamp{source.frame_time.time_since_epoch() + environment_.get_start_offset()};
     const EpochId epoch = make_epoch_id(source.feed.get_name(), hash_text(source.feed.get_name()));
-    for (size_t index = 0; index < kPacketsPerFrame; ++index, ++source.published_end)
-      new_packets_.add_sealed({epoch, source.published_end, timestamp, true}, create_payload(source.published_end),
-                              key_);
+    const Sequence begin = std::exchange(source.published_end, source.published_end + kPacketsPerFrame);
+    // A gateway that is only queried needs no packets.
+    for (Sequence sequence = begin; sequence < source.published_end && source.feed.demand.first_slot != kNever;
+         ++sequence)
+      new_packets_.add_sealed({epoch, sequence, timestamp, true}, create_payload(sequence), key_);
     const uint64_t generation = get_key_generation(timestamp);
     source.feed.merge_epoch(now,
                             {.id = epoch,
@@ -98,7 +101,7 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
                              .clock_offset = environment_.get_start_offset(),
                              .keys = {{generation, key_}, {generation + 1, key_}}},
                             true);
-    source.feed.insert(now, new_packets_);
+    if (!new_packets_.is_empty()) source.feed.insert(now, new_packets_);
     new_packets_.clear();
     // Later repairs would exceed kMaxLateness anyway.
     source.feed.find_epoch(epoch)->discard_before(timestamp - 2 * kMaxLateness);
@@ -120,7 +123,7 @@ class SourceWorker final : public Node, private FeedProvider, private WorkerOwne
 
   Environment environment_;
   Instant start_time_;
-  MediaKey key_ = MediaKey::generate();
+  MediaKey key_;  // The same on every upstream.
   PacketList new_packets_;
   std::deque<Source> sources_;
   RelayWorker worker_;
@@ -309,5 +312,6 @@ int main(int argument_count, char** arguments) {
   program.add_option("--seconds", options.duration_s, "Measured time of each step")->capture_default_str();
   CLI11_PARSE(program, argument_count, arguments);
   spdlog::set_level(spdlog::level::err);
+  spdlog::cfg::load_env_levels();
   feedrelay::run_benchmark(options);
 }
