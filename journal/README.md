@@ -43,6 +43,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 
 - [Baseline](baseline.md)
 - [Where a relay's CPU time goes](cpu-cost.md)
+- [Sharding a relay's input](input-shards.md)
 - [Sending a fan-out over UDP](udp-fan-out.md)
 - [Batch size against burstiness](batch-size.md)
 - [One burst per subscriber and tick](edge-ticks.md)

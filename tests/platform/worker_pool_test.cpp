@@ -60,6 +60,20 @@ TEST(WorkerPool, DistributesABatchThatMixesWorkers) {
     EXPECT_EQ(std::ranges::count(nodes[select_worker(payload[1], kWorkerCount)].payloads, payload), 1);
 }
 
+TEST(WorkerPool, AWorkerReceivesEverythingOnItsDialAddress) {
+  const std::vector<Buffer> payloads = create_payloads(std::vector<size_t>(30, 100));
+  std::latch arrivals(30);
+  std::array nodes{RecordingNode(arrivals), RecordingNode(arrivals), RecordingNode(arrivals)};
+  const SocketAddress listen_address = parse_address("127.0.0.1:0");
+  const auto pool = WorkerPool::open({listen_address}, nodes.size()).value();
+  pool->start({nodes.data(), &nodes[1], &nodes[2]});
+  UdpNetwork::open_client().value()->send({.remote = pool->get_dial_addresses().at(1).at(listen_address)},
+                                          to_datagrams(payloads));
+  arrivals.wait();
+  pool->stop();
+  EXPECT_EQ(nodes[2].payloads, payloads);
+}
+
 TEST(WorkerPool, GivesWorkerZeroHalfAShareOfThePeers) {
   std::array<int, 3> peer_counts{};
   for (uint8_t worker_byte = 0; worker_byte < 250; ++worker_byte) ++peer_counts.at(select_worker(worker_byte, 3));
@@ -73,6 +87,8 @@ TEST(WorkerPool, ChoosesTheWorkerCountFromRoleAndCores) {
   EXPECT_EQ(choose_worker_count(Role::kGateway, 2), 1);
   EXPECT_EQ(choose_worker_count(Role::kGateway, 64), 2);
   EXPECT_EQ(choose_worker_count(Role::kIngest, 64), 1);
+  EXPECT_EQ(choose_worker_count(Role::kGateway, 64, 8), 8);
+  EXPECT_EQ(choose_worker_count(Role::kArchive, 2, 7), 2);
 }
 
 }  // namespace

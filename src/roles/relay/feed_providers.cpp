@@ -28,10 +28,12 @@ void ShardedFeedProvider::set_demand(Instant /*now*/, Feed& feed, const Demand& 
 }
 
 void ShardedFeedProvider::close_feed(Instant now, Feed& feed) {
-  const std::string name = feed.get_name();  // A copy, because erasing the replica destroys `feed`.
-  if (const auto replica = replicas_.extract(name)) {
+  const std::string& name = feed.get_name();
+  // The extracted node keeps `feed` valid until this function returns.
+  const auto replica = replicas_.extract(name);
+  if (replica) {
     const size_t shard_index = replica.mapped().shard_index;
-    executor_->post(shard_index, [this, shard_index, name](Instant later) {
+    executor_->post(shard_index, [this, shard_index, name = name](Instant later) {
       tables_[shard_index]->close_feed(later, name, worker_index_);
     });
   } else {

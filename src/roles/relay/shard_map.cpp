@@ -66,7 +66,8 @@ void ShardMap::set_config(const NetworkConfig& config) {
   std::vector<const FeedConfig*> feeds;
   for (const FeedConfig& feed : config.feeds) feeds.push_back(&feed);
   std::ranges::sort(feeds, {}, [](const FeedConfig* feed) {
-    return std::tuple(-std::floor(get_weight(*feed)), std::string_view(feed->venue), std::string_view(feed->name));
+    return std::tuple<double, std::string_view, std::string_view>{-std::floor(get_weight(*feed)), feed->venue,
+                                                                  feed->name};
   });
   for (const FeedConfig* feed : feeds) {
     if (Entry& entry = entries_[feed->name]; !entry.shard_index) assign_shard(entry);
