@@ -71,6 +71,17 @@ def test_the_stored_recording_spool_keys_and_profiles_work(stored_network):
         wait_until(send_packet_and_check_output, "a live packet is released")
 
 
+def test_a_stored_profile_follows_an_amendment_and_an_import(stored_network):
+    network = stored_network
+    run_feedrelay("amend", "--config", network.config_path, "holder", "--feeds", "feed-1")
+    assert replay_feed(network, expected_status=3) == []
+    csv_path = network.directory / "rights.csv"
+    csv_path.write_text("name,region,feeds,not-before\nholder,west,feed-0,0\n")
+    options = ["--config", network.config_path, "--import", csv_path, "--output-dir", network.directory / "profiles"]
+    assert "0 issued, 1 amended" in run_feedrelay("grant", *options).stdout
+    assert replay_feed(network) == make_payloads(10, 100)
+
+
 def test_grants_and_check_flag_a_grant_without_a_region_or_venue(network):
     network.grant_profile("new", "--region", "west", "--feeds", "*")
     result = run_feedrelay("grants", "--config", network.config_path)

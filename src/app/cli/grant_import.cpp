@@ -108,6 +108,9 @@ class ImportPlanner {
     if (current.empty())
       return make_error("{} is revoked; delete its rows, or first give it a new profile with `grant`", holder.name);
     std::erase_if(current, [&](const Identity& identity) {
+      // A grant of release 0.1.0 is valid in every region and venue.
+      if (identity.grant.region.empty() && identity.grant.venue.empty())
+        return get_rights(identity).is_for_publisher != holder.venue.has_value();
       return identity.grant.region != holder.region.value_or("") || identity.grant.venue != holder.venue.value_or("");
     });
     if (current.empty()) {
@@ -167,10 +170,16 @@ class ImportPlanner {
     });
   }
 
+  // A record of release 0.2.0 has none, but an implicit start is one.
+  WallTime estimate_issue_time(const Identity& identity) const {
+    if (identity.issue_time != WallTime{}) return identity.issue_time;
+    const std::vector<RightsWindow> windows = get_rights(identity).windows;
+    const auto window = std::ranges::find_if(windows, &RightsWindow::is_start_implicit);
+    return window != windows.end() ? window->start + 1s : now_;
+  }
+
   Result<> amend_grant(const SheetHolder& holder, const Identity& identity) {
-    // A record of release 0.2.0 has no issue time.
-    const WallTime issue_time = identity.issue_time != WallTime{} ? identity.issue_time : now_;
-    const Result<Rights> rights = build_rights(holder, issue_time, is_srt_grant(identity));
+    const Result<Rights> rights = build_rights(holder, estimate_issue_time(identity), is_srt_grant(identity));
     if (!rights) return tl::unexpected(rights.error());
     const bool is_changed = *rights != get_rights(identity);
     plan_.grants.push_back({holder.name, identity.serial, is_changed ? "amended" : "unchanged"});
