@@ -13,23 +13,16 @@ class PacketCache {
   explicit PacketCache(const Plan& plan) : plan_(plan), rings_(plan.feeds.size()) {}
 
   // Returns `datagrams`, with Datagram::packet set on those that are well-formed media. A packet is reused only if
-  // the CRC-64 of its body is equal. The result is valid until the next call.
+  // every byte of its body is equal. The result is valid until the next call.
   std::span<const Datagram> attach_packets(size_t feed_index, std::span<const Datagram> datagrams);
   // The same for the contents of bundles, which have to cross the access link whole.
   std::span<const Datagram> attach_bundled_packets(size_t feed_index, std::span<const Datagram> datagrams);
 
  private:
-  // Comparing the bytes would read each packet from main memory again, which takes a tenth of the load generator's
-  // time.
-  struct Entry {
-    PacketRef packet;
-    uint64_t checksum = 0;
-  };
-
-  std::vector<Entry>& get_ring(size_t feed_index);
+  std::vector<PacketRef>& get_ring(size_t feed_index);
 
   const Plan& plan_;
-  std::vector<std::vector<Entry>> rings_;  // By feed, then by sequence number modulo the size.
+  std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo the size.
   std::vector<Datagram> datagrams_;
   std::vector<Datagram> unbundled_datagrams_;
   PacketList new_packets_;
