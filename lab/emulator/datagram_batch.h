@@ -4,66 +4,42 @@
 #include <span>
 #include <vector>
 
-#include "core/base/prefetch.h"
 #include "core/wire/datagram.h"
-#include "core/wire/packet_memory.h"
 
 namespace feedrelay::lab {
 
-// A datagram with a Datagram::packet is stored as that reference and its tag; any other as its bytes.
+// A datagram with a Datagram::packet is stored as that pointer, and its tag unless that is zero; any other as its
+// bytes.
 class DatagramBatch {
  public:
-  void append_datagram(const Datagram& datagram) {
-    if (datagram.packet != nullptr) {
-      if (references_.empty() || !is_in_same_chunk(references_.back().get(), datagram.packet)) {
-        references_.emplace_back(datagram.packet);
-      }
-      entries_.push_back({datagram.packet, load_integer<Block>(datagram.tag)});
-      return;
-    }
-    bytes_.insert(bytes_.end(), datagram.body.begin(), datagram.body.end());
-    if (datagram.tag != nullptr) bytes_.insert(bytes_.end(), datagram.tag, datagram.tag + kTagBytes);
-    store_integer(entries_.emplace_back().tag_or_size.data(), datagram.get_size());
-  }
-
+  void append_datagrams(std::span<const Datagram> datagrams);
   // Fills `storage`. The result is valid until this batch or `storage` changes.
-  std::span<const Datagram> list_datagrams(std::vector<Datagram>& storage) const {
-    storage.resize(entries_.size());
-    const uint8_t* next_bytes = bytes_.data();
-    for (size_t index = 0; index < entries_.size(); ++index) {
-      const Entry& entry = entries_[index];
-      if (entry.packet != nullptr) {
-        storage[index] = {entry.packet->get_body(), entry.tag_or_size.data(), entry.packet};
-      } else {
-        const auto size = load_integer<size_t>(entry.tag_or_size.data());
-        storage[index] = Datagram::from_bytes({next_bytes, size});
-        next_bytes += size;
-      }
-    }
-    return storage;
-  }
+  std::span<const Datagram> list_datagrams(std::vector<Datagram>& storage) const;
 
-  void prefetch_entries(size_t count) const {
-    prefetch_bytes(entries_.data(), std::min(count, entries_.capacity()) * sizeof(Entry));
-  }
-  size_t get_datagram_count() const { return entries_.size(); }
+  // Starts to load the contents into the CPU cache.
+  void prefetch_contents() const;
+  size_t get_datagram_count() const { return datagram_count_; }
   // Keeps the capacity.
-  void clear() {
-    entries_.clear();
-    references_.clear();
-    bytes_.clear();
-  }
+  void clear();
 
   Route route;
 
  private:
-  struct Entry {
-    const Packet* packet = nullptr;
-    Block tag_or_size{};
+  // Consecutive datagrams that are stored in the same way.
+  struct Run {
+    uint32_t count = 0;
+    uint16_t stored_size = 0;  // Of each, in `bytes_`.
+    bool has_packets = false;
   };
 
-  std::vector<Entry> entries_;
-  std::vector<PacketRef> references_;  // One serves each run of packets in the same chunk.
+  // Both append the run at the start of `datagrams`.
+  Run append_packet_run(std::span<const Datagram> datagrams);
+  Run append_byte_run(std::span<const Datagram> datagrams);
+
+  size_t datagram_count_ = 0;
+  std::vector<Run> runs_;
+  std::vector<const Packet*> packets_;
+  std::vector<PacketRef> references_;  // One serves consecutive packets in the same chunk.
   Buffer bytes_;
 };
 

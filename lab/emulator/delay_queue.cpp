@@ -33,9 +33,14 @@ void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, 
     const auto end = std::partition_point(begin, transits_.end(),
                                           [&](const Transit& transit) { return transit.arrival_time <= limit; });
     DatagramBatch& batch = take_batch(static_cast<size_t>(end - begin));
-    batch.prefetch_entries(static_cast<size_t>(end - begin));
     batch.route = route;
-    for (; begin != end; ++begin) batch.append_datagram(datagrams[begin->index]);
+    while (begin != end) {
+      const auto last = std::adjacent_find(
+          begin, end, [](const Transit& transit, const Transit& next) { return next.index != transit.index + 1; });
+      const auto run_end = last == end ? end : last + 1;
+      batch.append_datagrams(datagrams.subspan(begin->index, static_cast<size_t>(run_end - begin)));
+      begin = run_end;
+    }
     arrivals_.push({now + (std::prev(end)->arrival_time - time), next_order_++, &batch, &on_arrival});
   }
   if (!arrivals_.empty() && arrivals_.top().time < timer_.get_deadline()) timer_.set_deadline(arrivals_.top().time);
@@ -59,7 +64,7 @@ Instant DelayQueue::deliver_due_batches(Instant now) {
       prefetch_object(*arrivals_.top().batch);
       prefetch_object(*arrivals_.top().callback);
     }
-    arrival.batch->prefetch_entries(arrival.batch->get_datagram_count());
+    arrival.batch->prefetch_contents();
     std::vector<DatagramBatch*>& free_batches = free_batches_[std::bit_width(arrival.batch->get_datagram_count())];
     (*arrival.callback)(now, *arrival.batch);
     arrival.batch->clear();

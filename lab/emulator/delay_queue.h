@@ -27,6 +27,9 @@ class DelayQueue {
   void transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
                 const ArrivalCallback& on_arrival);
 
+  // The loop's timer calls it too. Returns the time of the next arrival.
+  Instant deliver_due_batches(Instant now);
+
   // Whether a batch has been due for longer than a round of the loop should take. The host then reads no more input.
   bool has_backlog(Instant now) const { return !arrivals_.empty() && arrivals_.top().time + kMaxBacklog < now; }
   // The longest that a delivery has been overdue, from time zero on.
@@ -45,7 +48,6 @@ class DelayQueue {
   };
 
   DatagramBatch& take_batch(size_t datagram_count);
-  Instant deliver_due_batches(Instant now);
 
   const ScenarioClock& clock_;
   Duration granularity_;
