@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "core/base/prefetch.h"
 #include "lab/check/checker.h"
 
 namespace feedrelay::lab {
@@ -20,6 +21,9 @@ class OutputSet {
   void finish(Duration now);
 
   bool is_empty() const { return outputs_.empty(); }
+  void prefetch_first_output() const {
+    if (!outputs_.empty()) prefetch_object(outputs_.front());
+  }
   bool is_admitted(size_t subscription_index) const;
 
   // As those of SubscriptionChecker, for all outputs.

@@ -31,6 +31,19 @@ LoadContext::LoadContext(const LoadSetup& load_setup)
       packet_cache(plan),
       checker(plan, setup.record) {}
 
+// In the order of their sources, so that both the kernel's copy and the comparison find most packets in the CPU cache.
+void LoadContext::read_sockets() {
+  std::ranges::sort(readable_subscriptions, {}, &HostedSubscription::get_source);
+  if (!delay_queue.has_backlog(read_monotonic_clock())) {
+    for (HostedSubscription* subscription : readable_subscriptions) subscription->read_socket();
+  }
+  readable_subscriptions.clear();
+}
+
+void LoadContext::poll_last_receiver() {
+  if (last_receiver != nullptr) std::exchange(last_receiver, nullptr)->poll_subscriber(read_monotonic_clock());
+}
+
 HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::span<std::atomic<bool>> is_admitted,
                                        Instant now)
     : context_(context),
@@ -49,6 +62,7 @@ HostedSubscription::HostedSubscription(LoadContext& context, size_t index, std::
 
 void HostedSubscription::add_output(Instant now, size_t index) {
   output_indexes_.push_back(index);
+  const SubscriptionHeap::Scope heap_scope(&heap_);
   outputs_.add_output(context_.clock.to_scenario_time(now), index);
   update_admission();
 }
@@ -98,12 +112,16 @@ void HostedSubscription::open_socket(Instant now) {
   if (const int is_on = 0; !context_.setup.uses_gro) {
     FEEDRELAY_CHECK(setsockopt(socket_.get_descriptor(), SOL_UDP, UDP_GRO, &is_on, sizeof is_on) == 0);
   }
-  watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant time) { read_socket(time); });
+  watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant) {
+    prefetch_object(*this);
+    context_.readable_subscriptions.push_back(this);
+  });
 }
 
 void HostedSubscription::start_subscriber(Instant now) {
   open_socket(now);
   if (!watcher_) return;
+  const SubscriptionHeap::Scope heap_scope(&heap_);
   const ClockPair start = read_clock_pair();
   const Instant local_time = to_local(start.monotonic_time);
   const HostClock host_clock{start.wall_time.time_since_epoch() - start.monotonic_time.time_since_epoch(),
@@ -120,10 +138,7 @@ void HostedSubscription::start_subscriber(Instant now) {
   poll_subscriber(start.monotonic_time);
 }
 
-void HostedSubscription::read_socket(Instant start_time) {
-  ++context_.socket_read_count;
-  prefetch_object(*this);
-  if (context_.delay_queue.has_backlog(start_time)) return;
+void HostedSubscription::read_socket() {
   prefetch_bytes(peers_.data(), peers_.size() * sizeof(Peer));
   socket_.receive([this](Instant now, const Route& route, std::span<const Datagram> datagrams) {
     Peer* peer = find_peer(&RelayAddress::listen_address, route.remote);
@@ -131,8 +146,10 @@ void HostedSubscription::read_socket(Instant start_time) {
     peer->inbound_link.prefetch_channels();
     ++context_.counters.received_batches;
     context_.counters.received_datagrams += datagrams.size();
-    context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address},
-                                  context_.packet_cache.attach_packets(planned_.feed, datagrams), on_inbound_arrival_);
+    datagrams = context_.packet_cache.attach_packets(planned_.feed, datagrams);
+    if (datagrams.size() > 1) source_node_index_ = peer->address.node_index;
+    context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address}, datagrams,
+                                  on_inbound_arrival_);
   });
 }
 
@@ -146,6 +163,8 @@ void HostedSubscription::send(const Route& route, std::span<const Datagram> data
     peer = &peers_.emplace_back(Peer{entry->second, context_.links.make_route(relay, subscriber, 0),
                                      context_.links.make_route(subscriber, relay, 0)});
   }
+  // The delay queue's batches pass from one subscription to another.
+  const SubscriptionHeap::Scope heap_scope(nullptr);
   context_.counters.sent_datagrams += datagrams.size();
   context_.delay_queue.transmit(read_monotonic_clock(), peer->outbound_link, {.remote = peer->address.listen_address},
                                 datagrams, on_outbound_arrival_);
@@ -160,15 +179,19 @@ HostedSubscription::Peer* HostedSubscription::find_peer(SocketAddress RelayAddre
 }
 
 void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
-  prefetch_object(*this);
+  if (context_.last_receiver != this) {
+    prefetch_object(*this);
+    context_.poll_last_receiver();
+    heap_.prefetch_blocks();
+    now = read_monotonic_clock();
+  }
   if (!subscriber_) return;
-  subscriber_->prefetch_state();
   const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
-  subscriber_->prefetch_epochs();
   if (!is_stalled_ && !is_handshake(datagrams.front())) {
-    subscriber_->receive(to_local(now), batch.route,
-                         context_.packet_cache.attach_bundled_packets(planned_.feed, datagrams));
-    poll_subscriber(now);
+    const std::span<const Datagram> contents = context_.packet_cache.attach_bundled_packets(planned_.feed, datagrams);
+    const SubscriptionHeap::Scope heap_scope(&heap_);
+    subscriber_->receive(to_local(now), batch.route, contents);
+    context_.last_receiver = this;
   } else if (held_datagram_count_ < kMaxHeldDatagramCount) {
     if (held_batches_.empty()) context_.slow_tasks.emplace_back([this](Instant time) { deliver_held_batches(time); });
     held_datagram_count_ += datagrams.size();
@@ -178,6 +201,7 @@ void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
 
 void HostedSubscription::deliver_held_batches(Instant now) {
   if (!is_running()) return;
+  const SubscriptionHeap::Scope heap_scope(&heap_);
   for (const DatagramBatch& batch : std::exchange(held_batches_, {})) {
     subscriber_->receive(to_local(now), batch.route, batch.list_datagrams(context_.received_datagrams));
   }
@@ -188,18 +212,28 @@ void HostedSubscription::deliver_held_batches(Instant now) {
 void HostedSubscription::poll_subscriber(Instant now) {
   if (!is_running()) return;
   ++context_.counters.polls;
-  const Instant deadline = subscriber_->poll(to_local(now));
+  const Instant deadline = [&] {
+    const SubscriptionHeap::Scope heap_scope(&heap_);
+    return subscriber_->poll(to_local(now));
+  }();
   if (deadline >= kNever) return;
+  is_review_next_ = subscriber_->get_review_time() <= deadline + kReleaseGranularity;
   const ScenarioClock& clock = context_.clock;
   context_.timers.set_deadline(*this, clock.to_instant(planned_.clock.to_true(clock.to_scenario_time(deadline))));
 }
 
-void HostedSubscription::prefetch_members() const {
-  if (subscriber_) subscriber_->prefetch_state();
-}
-
-void HostedSubscription::prefetch_buffers() const {
-  if (subscriber_) subscriber_->prefetch_epochs();
+void HostedSubscription::prefetch_stage(size_t stage) const {
+  if (!subscriber_) return;
+  if (stage == 0 && is_review_next_) {
+    heap_.prefetch_blocks();
+  } else if (stage == 0) {
+    subscriber_->prefetch_state();
+    outputs_.prefetch_first_output();
+  } else if (stage == 1) {
+    subscriber_->prefetch_epochs();
+  } else {
+    subscriber_->prefetch_packets();
+  }
 }
 
 Instant HostedSubscription::to_local(Instant now) const {

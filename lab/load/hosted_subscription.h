@@ -10,6 +10,7 @@
 #include "lab/emulator/delay_queue.h"
 #include "lab/load/load_setup.h"
 #include "lab/load/packet_cache.h"
+#include "lab/load/subscription_heap.h"
 #include "lab/load/timer_wheel.h"
 #include "platform/udp_sender.h"
 #include "roles/subscriber/subscriber.h"
@@ -22,6 +23,10 @@ class HostedSubscription;
 struct LoadContext {
   explicit LoadContext(const LoadSetup& load_setup);
 
+  // Empties readable_subscriptions.
+  void read_sockets();
+  void poll_last_receiver();
+
   const LoadSetup& setup;
   const Plan& plan;
   const ScenarioClock& clock;
@@ -33,7 +38,9 @@ struct LoadContext {
   Checker checker;
   // Work with public-key operations. The thread runs it in slices, between releases.
   std::deque<EventLoop::Callback> slow_tasks;
-  size_t socket_read_count = 0;
+  std::vector<HostedSubscription*> readable_subscriptions;
+  // It has received the last batch, and has not been polled since.
+  HostedSubscription* last_receiver = nullptr;
   LoadCounters counters;
   UdpSendCounters send_counters;
   std::vector<Datagram> received_datagrams;
@@ -56,10 +63,14 @@ class HostedSubscription final : private Network, private SubscriberListener {
   void set_stalled(bool is_stalled);
   void finish(Instant now);
 
+  // For LoadContext::read_sockets. Subscriptions with the same result receive the same pages of an edge's memory.
+  std::pair<size_t, size_t> get_source() const { return {planned_.feed, source_node_index_}; }
+  void read_socket();
+
   // For LoadContext::timers.
   void poll_subscriber(Instant now);
-  void prefetch_members() const;
-  void prefetch_buffers() const;
+  static constexpr size_t kPrefetchStageCount = 3;
+  void prefetch_stage(size_t stage) const;
   int64_t timer_tick = TimerWheel<HostedSubscription>::kNoTick;
 
  private:
@@ -72,7 +83,6 @@ class HostedSubscription final : private Network, private SubscriberListener {
   void update_admission();
   void open_socket(Instant now);
   void start_subscriber(Instant now);
-  void read_socket(Instant start_time);
   void handle_arrival(Instant now, DatagramBatch& batch);
   void deliver_held_batches(Instant now);
 
@@ -95,6 +105,8 @@ class HostedSubscription final : private Network, private SubscriberListener {
   std::span<std::atomic<bool>> is_admitted_;
   std::vector<size_t> output_indexes_;
   bool is_stalled_ = false;
+  bool is_review_next_ = false;
+  size_t source_node_index_ = 0;  // The last node that has sent media.
   UdpSocket socket_;
   std::optional<Watcher> watcher_;
 
@@ -105,6 +117,7 @@ class HostedSubscription final : private Network, private SubscriberListener {
   size_t held_datagram_count_ = 0;
   OutputSet outputs_;
   std::optional<Subscriber> subscriber_;
+  SubscriptionHeap heap_;
 };
 
 }  // namespace feedrelay::lab

@@ -36,8 +36,9 @@ constexpr Duration kMinSlowTaskSlice = 500us;
 constexpr Duration kMaxSlowTaskSlice = 2ms;
 constexpr Duration kLagProbeInterval = 2ms;
 constexpr Duration kProgressInterval = 1s;
-// The heap memory of a subscription: its connections, and a ring of references to one delay of its feed.
-constexpr double kSubscriptionBytes = 50e3;
+// The memory of a subscription outside its SubscriptionHeap: its ciphers, and a ring of references to one delay of its
+// feed.
+constexpr size_t kSubscriptionBytes = 25'000;
 constexpr double kRingBytesPerPacket = 20;
 // What a Packet and its header add to a payload in memory.
 constexpr double kPacketOverheadBytes = 130;
@@ -56,15 +57,16 @@ Duration choose_poll_interval(const Scenario& scenario) {
 
 class LoadGenerator::Worker {
  public:
-  // Returns once the thread has touched `heap_bytes`.
-  Worker(const LoadSetup& setup, size_t heap_bytes)
-      : context_(setup), thread_([this, heap_bytes] {
+  // Returns once the thread has touched `ring_bytes`, and the rest of the memory of `stream_count` subscribers.
+  Worker(const LoadSetup& setup, size_t stream_count, size_t ring_bytes)
+      : context_(setup), thread_([this, stream_count, ring_bytes] {
           set_up_thread("load");
           // The open-file limit then applies to the sockets of each thread, and not to all together.
           unshare_descriptor_table();
           grow_descriptor_table(context_.setup.descriptor_count);
           request_short_time_slice();
-          prefault_heap(heap_bytes);
+          SubscriptionHeap::reserve_heaps(stream_count);
+          prefault_heap(stream_count * kSubscriptionBytes + ring_bytes);
           set_priority(choose_subscriber_priority(context_.plan.scenario.delay));
           is_ready_.count_down();
           run();
@@ -130,8 +132,12 @@ class LoadGenerator::Worker {
 
   void run_round() {
     const Instant start_time = read_monotonic_clock();
-    context_.socket_read_count = 0;
     context_.loop.run_once(kLongAgo);
+    context_.poll_last_receiver();
+    const bool is_busy = context_.readable_subscriptions.size() >= kBusySocketReadCount;
+    context_.read_sockets();
+    context_.delay_queue.deliver_due_batches(read_monotonic_clock());
+    context_.poll_last_receiver();
     context_.timers.run_timers(read_monotonic_clock(), [](HostedSubscription& subscription) {
       subscription.poll_subscriber(read_monotonic_clock());
     });
@@ -143,7 +149,7 @@ class LoadGenerator::Worker {
       context_.slow_tasks.pop_front();
       now = read_monotonic_clock();
     }
-    if (context_.socket_read_count < kBusySocketReadCount) sleep_until(now, start_time + poll_interval_);
+    if (!is_busy) sleep_until(now, start_time + poll_interval_);
   }
 
   void sleep_until(Instant now, Instant deadline) {
@@ -184,7 +190,8 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
       thread_indexes_(assign_threads(setup_.links.plan, thread_count)),
       is_admitted_(thread_indexes_.size()) {
   const Plan& plan = setup_.links.plan;
-  std::vector<double> heap_bytes(thread_count);
+  std::vector<size_t> stream_counts(thread_count);
+  std::vector<double> ring_bytes(thread_count);
   std::set<std::pair<size_t, size_t>> cached_feeds;
   DataRate cached_bitrate;
   const double payload_bytes = plan.scenario.feeds.payload_bytes.get_mean();
@@ -192,8 +199,8 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
     if (!plan.has_own_stream(index)) continue;
     const size_t feed_index = plan.subscriptions[index].feed;
     const DataRate bitrate = plan.feeds[feed_index].bitrate;
-    heap_bytes[thread_indexes_[index]] +=
-        kSubscriptionBytes + kRingBytesPerPacket * bitrate.get_bytes(plan.scenario.delay) / payload_bytes;
+    ++stream_counts[thread_indexes_[index]];
+    ring_bytes[thread_indexes_[index]] += kRingBytesPerPacket * bitrate.get_bytes(plan.scenario.delay) / payload_bytes;
     if (cached_feeds.emplace(thread_indexes_[index], feed_index).second) cached_bitrate += bitrate;
   }
   // A stalled subscription keeps the packets of its ring and of its socket, besides those that the others hold.
@@ -201,8 +208,8 @@ LoadGenerator::LoadGenerator(LoadSetup setup, size_t thread_count)
                                      [](const PlannedEvent& event) { return event.action == Action::kStall; });
   reserve_packet_memory(cached_bitrate * (1 + kPacketOverheadBytes / payload_bytes),
                         plan.scenario.delay * (has_stall ? 3 : 1));
-  for (const double bytes : heap_bytes)
-    workers_.push_back(std::make_unique<Worker>(setup_, static_cast<size_t>(bytes)));
+  for (size_t index = 0; index < thread_count; ++index)
+    workers_.push_back(std::make_unique<Worker>(setup_, stream_counts[index], static_cast<size_t>(ring_bytes[index])));
 }
 
 LoadGenerator::~LoadGenerator() = default;

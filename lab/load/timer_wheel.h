@@ -10,7 +10,8 @@
 
 namespace feedrelay::lab {
 
-// An Owner has a public member `timer_tick`, which starts as kNoTick, and outlives the wheel's last run.
+// An Owner has a public member `timer_tick`, which starts as kNoTick, and outlives the wheel's last run. Before its
+// timer expires, prefetch_stage is called with each number below its kPrefetchStageCount.
 template <class Owner>
 class TimerWheel {
  public:
@@ -31,20 +32,29 @@ class TimerWheel {
   // Calls on_expiry(owner) for each timer that is due. It may set deadlines.
   template <class Callback>
   void run_timers(Instant now, const Callback& on_expiry) {
-    while (next_tick_ <= now.time_since_epoch() / kResolution) {
-      const int64_t tick = next_tick_++;
-      due_owners_.swap(get_bucket(tick));
-      for (size_t index = 0; index < due_owners_.size(); ++index) {
-        if (index + 3 < due_owners_.size()) prefetch_object(*due_owners_[index + 3]);
-        if (index + 2 < due_owners_.size()) due_owners_[index + 2]->prefetch_members();
-        if (index + 1 < due_owners_.size()) due_owners_[index + 1]->prefetch_buffers();
-        Owner& owner = *due_owners_[index];
-        if (owner.timer_tick != tick) continue;
-        owner.timer_tick = kNoTick;
-        on_expiry(owner);
-      }
-      due_owners_.clear();
+    for (; next_tick_ <= now.time_since_epoch() / kResolution; ++next_tick_) {
+      for (Owner* owner : get_bucket(next_tick_)) due_owners_.push_back(owner);
+      get_bucket(next_tick_).clear();
     }
+    // Each owner passes through a pipeline, whose stages load what the one before has found the address of.
+    constexpr size_t kDepth = Owner::kPrefetchStageCount + 1;
+    for (size_t step = 0; step < due_owners_.size() + kDepth; ++step) {
+      for (size_t stage = 0; stage <= std::min(step, kDepth); ++stage) {
+        if (step - stage >= due_owners_.size()) continue;
+        Owner& owner = *due_owners_[step - stage];
+        if (stage == 0) {
+          prefetch_object(owner);
+        } else if (owner.timer_tick >= next_tick_) {
+          continue;
+        } else if (stage < kDepth) {
+          owner.prefetch_stage(stage - 1);
+        } else {
+          owner.timer_tick = kNoTick;
+          on_expiry(owner);
+        }
+      }
+    }
+    due_owners_.clear();
   }
 
  private:

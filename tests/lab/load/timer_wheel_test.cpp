@@ -8,8 +8,8 @@ namespace feedrelay::lab {
 namespace {
 
 struct Owner {
-  void prefetch_members() const {}
-  void prefetch_buffers() const {}
+  static constexpr size_t kPrefetchStageCount = 2;
+  void prefetch_stage(size_t /*stage*/) const {}
 
   int64_t timer_tick = TimerWheel<Owner>::kNoTick;
   Instant deadline;
