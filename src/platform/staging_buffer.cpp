@@ -43,6 +43,11 @@ std::span<uint8_t* const> StagingBuffer::stage(std::span<const Datagram> datagra
   size_t retained_bytes = used_bytes_;
   for (size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
+    // The last datagram is a short message, whose copy spares it an iovec.
+    if (is_contiguous(datagram) && index + 1 < datagrams.size()) {
+      addresses_[index] = const_cast<uint8_t*>(datagram.body.data());
+      continue;
+    }
     if (addresses_[index] == nullptr) {
       if (index + 2 < datagrams.size())
         prefetch_bytes(datagrams[index + 2].body.data(), datagrams[index + 2].body.size());

@@ -11,6 +11,12 @@
 
 namespace feedrelay {
 
+// Whether `datagram` has no shared body, and its tag already follows its body.
+inline bool is_contiguous(const Datagram& datagram) {
+  return datagram.packet == nullptr &&
+         (datagram.tag == nullptr || datagram.tag == datagram.body.data() + datagram.body.size());
+}
+
 class StagingBuffer {
  public:
   // The limits of one call of stage.
@@ -22,7 +28,7 @@ class StagingBuffer {
   // The length of the prefix of `datagrams` that is within those limits.
   static size_t count_stageable(std::span<const Datagram> datagrams);
   // Returns the address of each datagram's bytes, tag included. Runs of datagrams are mostly adjacent. The result is
-  // valid until the next call.
+  // valid until the next call, and while `datagrams` are: those that are contiguous need no copy.
   std::span<uint8_t* const> stage(std::span<const Datagram> datagrams);
 
   // Media packets whose bodies were copied, because they were not staged already.

@@ -77,12 +77,6 @@ size_t count_gso_segments(std::span<const Datagram> datagrams) {
   return count;
 }
 
-// Whether `datagram` has no shared body, and its tag already follows its body.
-bool is_contiguous(const Datagram& datagram) {
-  return datagram.packet == nullptr &&
-         (datagram.tag == nullptr || datagram.tag == datagram.body.data() + datagram.body.size());
-}
-
 // The messages of one sendmmsg call. Its arrays are deliberately left uninitialized.
 class SendBatch {
  public:

@@ -13,7 +13,8 @@ bool has_mixed_sizes(std::span<const Datagram> datagrams);
 
 // Replaces the media datagrams in `datagrams` by bundles, in another order, and returns the new count. No bundle is
 // larger than the largest datagram within `datagram_limit`. The bundles are valid until this thread's next call.
-size_t bundle_datagrams(size_t datagram_limit, std::span<Datagram> datagrams);
+// `has_spare_capacity` permits more padding, and so fewer sizes.
+size_t bundle_datagrams(size_t datagram_limit, bool has_spare_capacity, std::span<Datagram> datagrams);
 
 // Returns `datagrams` if none is a bundle. Otherwise fills `storage`, with each well-formed bundle replaced by its
 // media datagrams, and each run of those sorted by sequence number. Bundles are not authenticated; their contents are.

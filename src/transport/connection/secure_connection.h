@@ -67,7 +67,10 @@ class SecureConnection final : public Connection {
   }
   void send_tickets(std::span<const std::string> node_names) override;
   void set_bundling(bool is_enabled) override { is_bundling_ = is_enabled; }
-  void allow_tag_lists(Instant now) override { may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy(); }
+  void allow_tag_lists(Instant now) override {
+    has_spare_capacity_ = true;
+    may_list_packets_ = now >= list_pause_end_ && network_.has_zero_copy();
+  }
   void prefetch_send_state() const override;
   void enable_media_input() override;
   void start_handshake(Instant now) override;
@@ -163,6 +166,8 @@ class SecureConnection final : public Connection {
   bool is_media_input_enabled_ = false;
   bool is_resumed_ = false;
   bool accepts_delegated_tickets_ = false;
+  // These two are for the next call of send_media.
+  bool has_spare_capacity_ = false;
   bool may_list_packets_ = false;
   uint16_t next_list_number_ = 0;
   bool is_bundling_ = false;

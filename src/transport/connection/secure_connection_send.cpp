@@ -60,6 +60,7 @@ void SecureConnection::send_unsplit_message(size_t path_index, Bytes message) {
 void SecureConnection::send_media(size_t path_index, std::span<const Packet* const> packets, Bytes trailing_message) {
   if (!is_established() || find_route(path_index) == nullptr) return;
   const size_t datagram_limit = get_datagram_limit(path_index);
+  const bool has_spare_capacity = std::exchange(has_spare_capacity_, false);
   const bool sends_lists =
       std::exchange(may_list_packets_, false) && datagram_limit >= kFullDatagramBytes && can_list_packets(packets);
   auto* datagrams = get_scratch<Datagram>(packets.size() + count_sends(packets.size()) + 1);
@@ -69,7 +70,7 @@ void SecureConnection::send_media(size_t path_index, std::span<const Packet* con
     datagrams[index] = {packets[index]->get_body(), tags[index].data(), packets[index]};
   size_t datagram_count = sends_lists ? list_packets(path_index, packets, tags, datagrams) : packets.size();
   if (is_bundling_ && !sends_lists && has_mixed_sizes({datagrams, datagram_count}))
-    datagram_count = bundle_datagrams(datagram_limit, {datagrams, datagram_count});
+    datagram_count = bundle_datagrams(datagram_limit, has_spare_capacity, {datagrams, datagram_count});
   if (!trailing_message.empty()) {
     datagrams[datagram_count++] =
         seal_plaintext(path_index, false, trailing_message, get_scratch<uint8_t>(kMaxDatagramBytes));

@@ -68,6 +68,42 @@ TEST_F(MediaBundlesTest, MixedSizesArriveInDatagramsOfFewSizesThatAreNoLarger) {
   }
 }
 
+TEST_F(MediaBundlesTest, SpareCapacityBuysFewerSizesWithBoundedPadding) {
+  send_batch(188, 1316);
+  for (const auto& [minimum, maximum, max_size_count] :
+       {std::array<size_t, 3>{188, 1316, 6}, {1, 200, 6}, {700, 1000, 12}, {1200, 1316, 24}}) {
+    SCOPED_TRACE(fmt::format("{} to {} bytes", minimum, maximum));
+    server.accepted.back().connection->allow_tag_lists(network.get_time());
+    const size_t unbundled_bytes = send_batch(minimum, maximum);
+    EXPECT_EQ(count_received(), kPacketCount);
+    EXPECT_LE(sizes_.size(), max_size_count);
+    EXPECT_LE(*sizes_.rbegin(), maximum + kMediaHeaderBytes + kTagBytes);
+    EXPECT_LE(sent_bytes_, unbundled_bytes * 104 / 100);
+  }
+}
+
+TEST(MediaBundles, MembersComeOutInOrderWhetherTheirSequenceNumbersAreDenseOrSparse) {
+  for (const Sequence step : {Sequence{1}, Sequence{1} << 50}) {
+    Random random(1);
+    std::vector<PacketRef> packets;
+    std::vector<Datagram> datagrams;
+    std::vector<Sequence> expected;
+    for (Sequence index = 0; index < 200; ++index) {
+      // Each sequence number occurs twice.
+      expected.push_back(index / 2 * step);
+      const PacketRef& packet =
+          packets.emplace_back(make_test_packet(EpochId{1}, expected.back(), 1s, false, random.draw_index(1317)));
+      datagrams.push_back({packet->get_body(), packet->get_empty_tag()});
+    }
+    datagrams.resize(bundle_datagrams(kMaxDatagramBytes, false, datagrams));
+    std::vector<Datagram> storage;
+    std::vector<Sequence> sequences;
+    for (const Datagram& member : unbundle_datagrams(datagrams, storage))
+      sequences.push_back(Packet::read_sequence(member.body));
+    EXPECT_EQ(sequences, expected);
+  }
+}
+
 TEST_F(MediaBundlesTest, DamagedBundlesAreCounted) {
   send_batch(188, 1316);
   change_next_bundle_ = [](Buffer& bytes) { bytes[100] ^= 1; };
