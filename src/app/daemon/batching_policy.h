@@ -1,8 +1,9 @@
-// How often a busy worker of a relay wakes up. journal/slow-host.md has the measurements.
+// How often a busy worker of a relay wakes up. journal/slow-host.md and journal/relay-speed.md have the measurements.
 #pragma once
 
 #include "core/config/network_config.h"
 #include "platform/udp_socket.h"
+#include "roles/protocol/status.h"
 
 namespace feedrelay {
 
@@ -13,6 +14,20 @@ struct WorkerConditions {
   double received_per_second = 0;                           // Datagrams.
   size_t receive_buffer_bytes = kDefaultSocketBufferBytes;  // Of each of its sockets.
   bool waits_for_cores = false;
+  bool has_spare_slack = false;  // As SlackMonitor::add_sample.
+};
+
+// Decides whether a worker may trade some of its feeds' slack for fewer wake-ups. Its answers then come late, so under
+// heavy loss each repair round takes longer and succeeds less often.
+class SlackMonitor {
+ public:
+  // True if for one `delay` the worker has had CPU time to spare, no feed has lagged, and its peers have needed few
+  // repairs.
+  bool add_sample(Instant now, Duration delay, const NodeStatus& status, double busy_fraction);
+
+ private:
+  SendCounters sent_;  // At the previous sample.
+  Instant spare_since_ = kNever;
 };
 
 // The arguments of EventLoop::set_batching_interval.

@@ -18,6 +18,7 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
                                          quota_ ? quota_->measure_usage(sample.time) : 0));
   }
   worker_.waits_for_cores = host_load_.has_contention();
+  worker_.has_spare_slack = slack_.add_sample(sample.time, worker_.delay, sample.status, sample.busy_fractions.front());
   update_batching_interval();
 }
 

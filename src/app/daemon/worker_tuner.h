@@ -32,6 +32,7 @@ class WorkerTuner {
   Instant sample_time_ = kLongAgo;
   uint64_t received_count_ = 0;  // At sample_time_.
   HostLoadMeter host_load_;
+  SlackMonitor slack_;
   std::optional<CpuQuota> quota_ = CpuQuota::find();
 };
 

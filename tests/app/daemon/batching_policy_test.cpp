@@ -14,6 +14,45 @@ TEST(BatchingPolicy, AShortDelayShortensTheInterval) {
   EXPECT_EQ(choose_batching_policy(worker).interval, 500us);
 }
 
+TEST(BatchingPolicy, SpareSlackLengthensTheIntervalExceptAtAnEdgeOrWithAShortDelay) {
+  WorkerConditions worker = kBusyGateway;
+  worker.has_spare_slack = true;
+  worker.delay = 10s;
+  EXPECT_EQ(choose_batching_policy(worker).interval, 8ms);
+  worker.role = Role::kEdge;
+  EXPECT_EQ(choose_batching_policy(worker).interval, 4ms);
+  worker.role = Role::kIngest;
+  worker.received_per_second = 10'000;
+  EXPECT_EQ(choose_batching_policy(worker).interval, 16ms);
+  EXPECT_EQ(choose_batching_policy(worker).pacing_timer_slack, 1ms);
+  worker.delay = 1500ms;
+  EXPECT_EQ(choose_batching_policy(worker).interval, 1ms);
+}
+
+TEST(SlackMonitor, LagRepairsOrLoadEndTheSpareSlackForOneDelay) {
+  SlackMonitor monitor;
+  Instant now{1h};
+  NodeStatus status{.feeds = {{.has_signal = true}, {.name = "off the air"}}};
+  const auto add_sample = [&](Duration margin = 1800ms, uint64_t repair_count = 50, double busy_fraction = 0.5) {
+    status.feeds.front().margin = margin;
+    status.sent.fresh_packets += 1000;
+    status.sent.repair_packets += repair_count;
+    return monitor.add_sample(now += 1s, 2s, status, busy_fraction);
+  };
+  const auto expect_recovery = [&] {
+    EXPECT_FALSE(add_sample());
+    EXPECT_FALSE(add_sample());
+    EXPECT_TRUE(add_sample());
+  };
+  expect_recovery();
+  EXPECT_FALSE(add_sample(1200ms));
+  expect_recovery();
+  EXPECT_FALSE(add_sample(1800ms, 200));
+  expect_recovery();
+  EXPECT_FALSE(add_sample(1800ms, 50, 0.9));
+  expect_recovery();
+}
+
 TEST(BatchingPolicy, ASmallSocketBufferShortensTheInterval) {
   WorkerConditions worker = kBusyGateway;
   worker.receive_buffer_bytes = 212'992;
