@@ -1,6 +1,7 @@
 """Sends one feed of 1.5 Gbit/s through `feedrelay publish` and `subscribe`, beside 100 ordinary ones, and replays it.
 
 The encoder sends 50 frames a second, each as one burst. Every packet is checked at the decoder and in the replay.
+Beside the 100 feeds, the archives and spools write 1.6 GB/s. Set TMPDIR=/dev/shm unless the disk is that fast.
 """
 
 import functools
@@ -12,7 +13,7 @@ from harness import Record, Run, Stream, allocate_address, load_scenario, run_ex
 DELAY_S = 2.5
 DURATION_S = 14
 # Lets the lab outlast the stream and its replay.
-LAB_DURATION_S = 36
+LAB_DURATION_S = 30
 FRAME_INTERVAL_US = 20_000
 
 

@@ -283,6 +283,11 @@ size_t UdpSocket::read_receive_buffer_bytes() const {
   return static_cast<size_t>(read_buffer_size(get_descriptor(), SO_RCVBUF));
 }
 
+void UdpSocket::grow_receive_buffer(int bytes) const {
+  if (read_buffer_size(get_descriptor(), SO_RCVBUF) < bytes)
+    set_buffer_size(get_descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
+}
+
 uint64_t UdpSocket::read_drop_count() const {
   std::array<uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof values;

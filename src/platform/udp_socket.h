@@ -76,6 +76,8 @@ class UdpSocket {
                  ReceiveState* state = nullptr) const;
   // The size of the receive buffer that the host has granted.
   size_t read_receive_buffer_bytes() const;
+  // As far as the host permits. It never shrinks the buffer.
+  void grow_receive_buffer(int bytes) const;
 
  private:
   static Result<UdpSocket> create(const SocketAddress& address, const UdpSocketOptions& options, bool joins_group);

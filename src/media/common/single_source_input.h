@@ -19,6 +19,7 @@ class SingleSourceInput final : public Input, public InputListener {
   SingleSourceInput(EventLoop& loop, InputListener& listener, SourceIdentifier identify_source);
 
   Duration get_receive_delay() const override { return input_->get_receive_delay(); }
+  void start(DataRate declared_rate) override { input_->start(declared_rate); }
   Instant get_unread_time() const override { return input_->get_unread_time(); }
   void note_source_end(const RtpHeader& last_header) override;
 

@@ -40,6 +40,7 @@ class PayloadFilterInput final : public Input, public InputListener {
           return deliver_media(now, std::move(media));
         }) {}
 
+  void start(DataRate declared_rate) override { udp_input_->start(declared_rate); }
   Instant get_unread_time() const override { return udp_input_->get_unread_time(); }
 
   void on_packets(Instant now, InputPackets datagrams) override {
@@ -93,6 +94,7 @@ class RtpInput final : public Input, public InputListener {
   }
 
   Duration get_hold_time() const override { return buffer_.get_hold_time(); }
+  void start(DataRate declared_rate) override { udp_input_->start(declared_rate); }
   Instant get_unread_time() const override { return udp_input_->get_unread_time(); }
   void note_source_end(const RtpHeader& last_header) override { udp_input_->note_source_end(last_header); }
 

@@ -20,6 +20,11 @@ namespace {
 
 // Kernel memory for two unpaced keyframes of 2 MB: a datagram of 1,316 bytes is charged about 2,300.
 constexpr size_t kMinQueueBytes = size_t{8} << 20;
+// What the kernel drops while the publisher does not run is lost for good. The default buffer holds this much of a feed
+// of 270 Mbit/s.
+constexpr Duration kQueueDuration = 500ms;
+constexpr Duration kMinQueueDuration = 100ms;
+constexpr double kMaxBufferBytes = 1 << 29;
 constexpr size_t kMaxSocketCount = 32;
 constexpr size_t kBatchSize = 32;
 // Above the largest payload with any RTP header, so that a datagram that is cut to this size is still refused.
@@ -111,6 +116,22 @@ class UdpInput final : public Input {
   }
 
   uint64_t get_read_count() const { return read_count_; }
+
+  // The kernel doubles the size, which about covers what it charges beside the payload.
+  void start(DataRate declared_rate) override {
+    const double needed_bytes = std::min(declared_rate.get_bytes(kQueueDuration), kMaxBufferBytes);
+    if (options_.socket.buffer_bytes != kDefaultSocketBufferBytes || needed_bytes <= kDefaultSocketBufferBytes) return;
+    double granted_bytes = 0;
+    for (const UdpSocket& socket : sockets_) {
+      socket.grow_receive_buffer(static_cast<int>(needed_bytes));
+      granted_bytes += static_cast<double>(socket.read_receive_buffer_bytes());
+    }
+    if (granted_bytes >= std::min(needed_bytes, declared_rate.get_bytes(kMinQueueDuration))) return;
+    spdlog::warn(
+        "the kernel queues only {:.0f} ms of the input on {}, so a short stall loses packets; run: sysctl -w "
+        "net.core.rmem_max={:.0f}",
+        to_milliseconds(declared_rate.get_duration(granted_bytes)), options_.address.to_string(), needed_bytes);
+  }
 
   Instant get_unread_time() const override {
     std::vector<pollfd> entries = poll_entries_;
@@ -277,7 +298,13 @@ class MulticastInput final : public Input {
           std::vector<UdpSocket> sockets;
           sockets.push_back(std::move(socket));
           input_.emplace(options_, std::move(sockets), loop_, listener_);
+          input_->start(declared_rate_);
         });
+  }
+
+  void start(DataRate declared_rate) override {
+    declared_rate_ = declared_rate;
+    if (input_) input_->start(declared_rate);
   }
 
   Instant get_unread_time() const override { return input_ ? input_->get_unread_time() : kNever; }
@@ -298,6 +325,7 @@ class MulticastInput final : public Input {
   EventLoop& loop_;
   InputListener& listener_;
   std::optional<UdpInput> input_;
+  DataRate declared_rate_;
   uint64_t read_count_ = 0;  // At the last check. The interface is looked up only while no datagram arrives.
   Timer check_timer_;
 };

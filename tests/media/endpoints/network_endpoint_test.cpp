@@ -141,6 +141,24 @@ TEST(UdpInput, QueuesATwoMegabyteBurstInOrderUnderTheTraditionalBufferLimit) {
   EXPECT_LT(recorder.arrival_times.back(), send_end_time);
 }
 
+TEST(UdpInput, QueuesAFastFeedThroughAStallOfAFifthOfASecond) {
+  constexpr int kNeededBufferBytes = 64 << 20;
+  if (UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0), {.buffer_bytes = kNeededBufferBytes})
+          ->read_receive_buffer_bytes() < kNeededBufferBytes)
+    GTEST_SKIP() << "net.core.rmem_max is too low";
+  const std::vector<Buffer> payloads = create_numbered_payloads(28'500);
+  for (const char* scheme : {"udp", "rtp"}) {
+    const std::string url = fmt::format("{}://127.0.0.1:{}", scheme, find_free_port());
+    InputRecorder recorder(url);
+    recorder.get_input().start(DataRate::from_mbps(1500));
+    const std::unique_ptr<Output> output = open_test_output(url);
+    for (const Buffer& payload : payloads) write_payloads(*output, {payload});
+    ASSERT_TRUE(
+        recorder.run_until([&] { return recorder.payloads.size() + recorder.discard_count == payloads.size(); }));
+    EXPECT_EQ(recorder.discard_count, 0) << scheme;
+  }
+}
+
 TEST(UdpInput, KeepsTheOrderWhileItReadsSeveralSockets) {
   const uint16_t port = find_free_port();
   InputRecorder recorder(fmt::format("udp://127.0.0.1:{}?buffer_size=212992", port));
