@@ -19,7 +19,7 @@ DelayQueue::DelayQueue(EventLoop& loop, const ScenarioClock& clock, Duration gra
       timer_(loop, [this](Instant now) { return deliver_due_batches(now); }) {}
 
 void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
-                          const ArrivalCallback& on_arrival) {
+                          const ArrivalCallback& on_arrival, const Conversion& convert) {
   transits_.resize(datagrams.size());
   for (uint32_t index = 0; index < datagrams.size(); ++index) {
     const auto ip_bytes = static_cast<uint16_t>(datagrams[index].get_size() + kIpAndUdpHeaderBytes);
@@ -32,18 +32,24 @@ void DelayQueue::transmit(Instant now, EmulatedRoute& link, const Route& route, 
     const Duration limit = begin->arrival_time + granularity_;
     const auto end = std::partition_point(begin, transits_.end(),
                                           [&](const Transit& transit) { return transit.arrival_time <= limit; });
-    DatagramBatch& batch = take_batch(static_cast<size_t>(end - begin));
+    std::span<const Datagram> arriving = select_datagrams(datagrams, {std::exchange(begin, end), end});
+    if (convert) arriving = convert(arriving);
+    DatagramBatch& batch = take_batch(arriving.size());
     batch.route = route;
-    while (begin != end) {
-      const auto last = std::adjacent_find(
-          begin, end, [](const Transit& transit, const Transit& next) { return next.index != transit.index + 1; });
-      const auto run_end = last == end ? end : last + 1;
-      batch.append_datagrams(datagrams.subspan(begin->index, static_cast<size_t>(run_end - begin)));
-      begin = run_end;
-    }
+    batch.append_datagrams(arriving);
     arrivals_.push({now + (std::prev(end)->arrival_time - time), next_order_++, &batch, &on_arrival});
   }
   if (!arrivals_.empty() && arrivals_.top().time < timer_.get_deadline()) timer_.set_deadline(arrivals_.top().time);
+}
+
+std::span<const Datagram> DelayQueue::select_datagrams(std::span<const Datagram> datagrams,
+                                                       std::span<const Transit> transits) {
+  const auto is_break = [](const Transit& transit, const Transit& next) { return next.index != transit.index + 1; };
+  if (std::ranges::adjacent_find(transits, is_break) == transits.end())
+    return datagrams.subspan(transits.front().index, transits.size());
+  selected_datagrams_.clear();
+  for (const Transit& transit : transits) selected_datagrams_.push_back(datagrams[transit.index]);
+  return selected_datagrams_;
 }
 
 DatagramBatch& DelayQueue::take_batch(size_t datagram_count) {

@@ -18,6 +18,8 @@ class DelayQueue {
  public:
   // May transmit, and may move from `batch`.
   using ArrivalCallback = std::function<void(Instant now, DatagramBatch& batch)>;
+  // Returns what a batch holds in place of `datagrams`, which have crossed the link.
+  using Conversion = std::function<std::span<const Datagram>(std::span<const Datagram> datagrams)>;
 
   // Datagrams of one call that arrive within `granularity` stay in one batch, which arrives with the last of them.
   DelayQueue(EventLoop& loop, const ScenarioClock& clock, Duration granularity);
@@ -25,7 +27,7 @@ class DelayQueue {
   // Passes `datagrams` through `link`, and later the survivors to `on_arrival`, which must stay valid until then.
   // `route` is copied to the batches.
   void transmit(Instant now, EmulatedRoute& link, const Route& route, std::span<const Datagram> datagrams,
-                const ArrivalCallback& on_arrival);
+                const ArrivalCallback& on_arrival, const Conversion& convert = {});
 
   // The loop's timer calls it too. Returns the time of the next arrival.
   Instant deliver_due_batches(Instant now);
@@ -47,12 +49,14 @@ class DelayQueue {
     bool operator>(const Arrival& other) const { return std::pair(time, order) > std::pair(other.time, other.order); }
   };
 
+  std::span<const Datagram> select_datagrams(std::span<const Datagram> datagrams, std::span<const Transit> transits);
   DatagramBatch& take_batch(size_t datagram_count);
 
   const ScenarioClock& clock_;
   Duration granularity_;
   Duration max_lag_{};
   std::vector<Transit> transits_;
+  std::vector<Datagram> selected_datagrams_;
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
   uint64_t next_order_ = 0;
   std::deque<DatagramBatch> batches_;

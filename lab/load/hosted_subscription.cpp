@@ -146,10 +146,11 @@ void HostedSubscription::read_socket() {
     peer->inbound_link.prefetch_channels();
     ++context_.counters.received_batches;
     context_.counters.received_datagrams += datagrams.size();
-    datagrams = context_.packet_cache.attach_packets(planned_.feed, datagrams);
     if (datagrams.size() > 1) source_node_index_ = peer->address.node_index;
     context_.delay_queue.transmit(now, peer->inbound_link, {.remote = peer->address.advertised_address}, datagrams,
-                                  on_inbound_arrival_);
+                                  on_inbound_arrival_, [this](std::span<const Datagram> arriving) {
+                                    return context_.packet_cache.attach_packets(planned_.feed, arriving);
+                                  });
   });
 }
 
@@ -185,12 +186,12 @@ void HostedSubscription::handle_arrival(Instant now, DatagramBatch& batch) {
     heap_.prefetch_blocks();
     now = read_monotonic_clock();
   }
-  if (!subscriber_) return;
+  // A bundle may be empty.
+  if (!subscriber_ || batch.get_datagram_count() == 0) return;
   const std::span<const Datagram> datagrams = batch.list_datagrams(context_.received_datagrams);
   if (!is_stalled_ && !is_handshake(datagrams.front())) {
-    const std::span<const Datagram> contents = context_.packet_cache.attach_bundled_packets(planned_.feed, datagrams);
     const SubscriptionHeap::Scope heap_scope(&heap_);
-    subscriber_->receive(to_local(now), batch.route, contents);
+    subscriber_->receive(to_local(now), batch.route, datagrams);
     context_.last_receiver = this;
   } else if (held_datagram_count_ < kMaxHeldDatagramCount) {
     if (held_batches_.empty()) context_.slow_tasks.emplace_back([this](Instant time) { deliver_held_batches(time); });

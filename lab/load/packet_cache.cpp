@@ -10,7 +10,8 @@ namespace feedrelay::lab {
 std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::span<const Datagram> datagrams) {
   std::vector<PacketRef>& ring = get_ring(feed_index);
   evicted_packets_.clear();
-  datagrams_.assign(datagrams.begin(), datagrams.end());
+  if (unbundle_datagrams(datagrams, datagrams_).data() == datagrams.data())
+    datagrams_.assign(datagrams.begin(), datagrams.end());
   for (Datagram& datagram : datagrams_) {
     const Bytes body = datagram.body;
     if (body.size() < kMediaHeaderBytes || body[0] != static_cast<uint8_t>(DatagramType::kMedia)) continue;
@@ -21,11 +22,6 @@ std::span<const Datagram> PacketCache::attach_packets(size_t feed_index, std::sp
   }
   new_packets_.clear();
   return datagrams_;
-}
-
-std::span<const Datagram> PacketCache::attach_bundled_packets(size_t feed_index, std::span<const Datagram> datagrams) {
-  const std::span<const Datagram> contents = unbundle_datagrams(datagrams, unbundled_datagrams_);
-  return contents.data() == datagrams.data() ? datagrams : attach_packets(feed_index, contents);
 }
 
 // A ring holds one delay of the feed, which is as far back as a joiner or a repair can reach.

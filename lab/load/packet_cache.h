@@ -12,11 +12,10 @@ class PacketCache {
  public:
   explicit PacketCache(const Plan& plan) : plan_(plan), rings_(plan.feeds.size()) {}
 
-  // Returns `datagrams`, with Datagram::packet set on those that are well-formed media. A packet is reused only if
-  // every byte of its body is equal. The result is valid until the next call.
+  // Returns `datagrams` with each bundle replaced by its contents, and with Datagram::packet set on those that are
+  // well-formed media. A packet is reused only if every byte of its body is equal. The result is valid until the next
+  // call.
   std::span<const Datagram> attach_packets(size_t feed_index, std::span<const Datagram> datagrams);
-  // The same for the contents of bundles, which have to cross the access link whole.
-  std::span<const Datagram> attach_bundled_packets(size_t feed_index, std::span<const Datagram> datagrams);
 
  private:
   std::vector<PacketRef>& get_ring(size_t feed_index);
@@ -24,7 +23,6 @@ class PacketCache {
   const Plan& plan_;
   std::vector<std::vector<PacketRef>> rings_;  // By feed, then by sequence number modulo the size.
   std::vector<Datagram> datagrams_;
-  std::vector<Datagram> unbundled_datagrams_;
   PacketList new_packets_;
   std::vector<PacketRef> evicted_packets_;  // The result may still refer to them.
 };

@@ -46,6 +46,28 @@ TEST(PacketCacheTest, NeverHidesAChangedByteOfTheBody) {
   }
 }
 
+TEST(PacketCacheTest, SharesThePacketsOfABundleAndNeverHidesAChangeOfOne) {
+  const Plan plan = make_test_plan();
+  PacketCache cache(plan);
+  const Buffer first = make_media_datagram(5);
+  const Buffer second = make_media_datagram(6);
+  const PacketRef first_packet = attach_packet(cache, first);
+  const PacketRef second_packet = attach_packet(cache, second);
+  Buffer bundle{static_cast<uint8_t>(DatagramType::kMediaBundle), 0};
+  for (const Buffer* member : {&second, &first}) {
+    bundle.resize(bundle.size() + sizeof(uint16_t));
+    store_integer(&bundle[bundle.size() - sizeof(uint16_t)], static_cast<uint16_t>(member->size()));
+    bundle.insert(bundle.end(), member->begin(), member->end());
+  }
+  ++bundle[bundle.size() - kTagBytes - 1];
+
+  const Datagram datagram = Datagram::from_bytes(bundle);
+  const std::span<const Datagram> contents = cache.attach_packets(0, {&datagram, 1});
+  ASSERT_EQ(contents.size(), 2);
+  EXPECT_NE(contents[0].packet->get_digest(), first_packet->get_digest());
+  EXPECT_EQ(contents[1].packet, second_packet.get());
+}
+
 TEST(PacketCacheTest, LeavesOtherDatagramsAsBytes) {
   const Plan plan = make_test_plan();
   PacketCache cache(plan);
