@@ -1,4 +1,4 @@
-foreach(directory scenario link check simulate preload emulator load run)
+foreach(directory scenario link check simulate preload emulator load srt run)
   add_subdirectory(${directory})
 endforeach()
 

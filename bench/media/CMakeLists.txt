@@ -3,4 +3,4 @@ add_executable(peer_node peer_node.cpp rist_link.cpp srt_link.cpp test_stream.cp
 target_link_libraries(stream_probe PRIVATE feedrelay_media)
 target_link_libraries(peer_node PRIVATE feedrelay_media)
 add_executable(srt_callers srt_callers.cpp test_stream.cpp)
-target_link_libraries(srt_callers PRIVATE feedrelay_media)
+target_link_libraries(srt_callers PRIVATE feedrelay_lab_srt feedrelay_media)

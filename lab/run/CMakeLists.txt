@@ -1,3 +1,3 @@
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-add_module(lab_run feedrelay_lab_load feedrelay_lab_preload_headers feedrelay_admin feedrelay_archive PkgConfig::httplib)
+add_module(lab_run feedrelay_lab_load feedrelay_lab_srt feedrelay_lab_preload_headers feedrelay_admin feedrelay_archive PkgConfig::httplib)
 add_dependencies(feedrelay_lab_run feedrelay_lab_preload)

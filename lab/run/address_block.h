@@ -15,6 +15,7 @@ class AddressBlock {
 
   SocketAddress get_node_address(size_t node_index, size_t path_index) const;
   SocketAddress get_bulk_address(size_t node_index, size_t path_index) const;
+  SocketAddress get_srt_address(size_t node_index) const { return get_bulk_address(node_index, 0); }  // Of an edge.
   SocketAddress get_admin_address(size_t node_index) const;
   // These have port 0.
   SocketAddress get_subscriber_address(size_t subscription_index) const;

@@ -1,5 +1,6 @@
 #include "lab/run/deployment.h"
 
+#include "core/security/srt_grant.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 
@@ -11,16 +12,21 @@ class DeploymentWriter {
   DeploymentWriter(const Plan& plan, const Workspace& workspace, Wiring& wiring)
       : plan_(plan), workspace_(workspace), wiring_(wiring) {}
 
-  Result<> write_nodes(const Sizing& sizing) {
-    Result<> result = wiring_.connect_nodes(sizing).and_then([&](const NetworkConfig& config) {
-      return write_run_file(workspace_.get_config_path(), format_network_config(config));
-    });
+  Result<> write_nodes(const Sizing& sizing, SrtAccessTable& srt_accesses) {
+    Result<> result;
     for (size_t index = 0; result && index < plan_.nodes.size(); ++index) {
       // A key file is a profile without addresses.
       result = write_profile(get_node_key_path(workspace_.get_config_path(), plan_.nodes[index].name), Profile{},
-                             issue_credentials(plan_.make_node_identity(index)));
+                             node_keys_.emplace_back(issue_credentials(plan_.make_node_identity(index))));
     }
-    return result;
+    return result.and_then([&] { return wiring_.connect_nodes(sizing); }).and_then([&](NetworkConfig config) {
+      for (const PlannedSubscription& subscription : plan_.subscriptions) {
+        const std::pair key(subscription.rights_holder, subscription.region);
+        if (subscription.transport != Transport::kNative && !srt_accesses.contains(key))
+          srt_accesses[key] = add_srt_grant(key.first, key.second, config);
+      }
+      return write_run_file(workspace_.get_config_path(), format_network_config(config));
+    });
   }
 
   Result<> write_publishers() {
@@ -71,6 +77,30 @@ class DeploymentWriter {
  private:
   CredentialsPem issue_credentials(const Identity& identity) const { return authority_.issue(identity).value(); }
 
+  // The holders of a region take turns as to their main edge, and as to their backup among the others.
+  SrtAccess add_srt_grant(size_t rights_holder, size_t region, NetworkConfig& config) const {
+    SrtAccess access{.holder = fmt::format("rights-holder-{}", rights_holder)};
+    const Credentials holder = Credentials::load(issue_credentials(Plan::make_viewer_identity(access.holder))).value();
+    access.keys = SrtKeys::generate(derive_srt_passphrase(holder), sizeof(Block));
+    std::vector<size_t> edge_indexes;
+    for (size_t index = 0; index < plan_.nodes.size(); ++index) {
+      if (plan_.nodes[index].role == Role::kEdge && plan_.nodes[index].region == region) edge_indexes.push_back(index);
+    }
+    std::vector<Credentials> edge_keys;
+    for (size_t turn = rights_holder / plan_.scenario.topology.regions;
+         edge_keys.size() < 2 && !edge_indexes.empty();) {
+      const size_t edge_count = edge_indexes.size();
+      const size_t index = edge_indexes[turn % edge_count];
+      turn /= edge_count;
+      std::erase(edge_indexes, index);
+      access.edge_indexes.push_back(index);
+      access.addresses.push_back(config.nodes[index].srt_address.value());
+      edge_keys.push_back(Credentials::load(node_keys_[index]).value());
+    }
+    config.revocations.push_back(seal_srt_grant(authority_, holder, edge_keys).value());
+    return access;
+  }
+
   static Result<> write_profile(const std::filesystem::path& path, Result<Profile> profile,
                                 const CredentialsPem& credentials) {
     if (!profile) return tl::unexpected(profile.error());
@@ -82,6 +112,7 @@ class DeploymentWriter {
   const Workspace& workspace_;
   Wiring& wiring_;
   Authority authority_ = Authority::generate();
+  std::vector<CredentialsPem> node_keys_;
 };
 
 }  // namespace
@@ -94,7 +125,7 @@ Result<Deployment> write_deployment(const Plan& plan, const Sizing& sizing,
                                     Wiring& wiring) {
   DeploymentWriter writer(plan, workspace, wiring);
   Deployment deployment;
-  return writer.write_nodes(sizing)
+  return writer.write_nodes(sizing, deployment.srt_accesses)
       .and_then([&] { return writer.write_publishers(); })
       .and_then([&] { return writer.write_viewers(deployment.viewer_profiles); })
       .and_then([&] { return writer.write_subscribers(process_subscriptions, deployment.rights_holders); })

@@ -5,12 +5,14 @@
 
 #include "lab/run/wiring.h"
 #include "lab/run/workspace.h"
+#include "lab/srt/srt_audience.h"
 
 namespace feedrelay::lab {
 
 struct Deployment {
   std::vector<Profile> viewer_profiles;     // By region.
   std::vector<Credentials> rights_holders;  // As many as have a subscription.
+  SrtAccessTable srt_accesses;
 };
 
 // The names of the files of a synthetic publisher and of a subscriber process.

@@ -62,8 +62,10 @@ class Run final : private EventHost {
 
  private:
   Result<> deploy() {
-    const std::set<size_t> process_indexes = select_process_subscriptions(plan_, sizing_.subscriber_process_count);
-    size_t descriptor_count = count_max_thread_subscriptions(plan_, sizing_.load_thread_count) + kSpareDescriptorCount;
+    std::set<size_t> process_indexes = select_process_subscriptions(plan_, sizing_.subscriber_process_count);
+    std::erase_if(process_indexes, [this](size_t index) { return uses_srt(index); });
+    size_t descriptor_count = count_max_thread_subscriptions(plan_, sizing_.load_thread_count) + kSpareDescriptorCount +
+                              plan_.scenario.srt_sockets + plan_.scenario.srt_groups;
     Result<> result =
         reserve_descriptors(descriptor_count)
             .and_then([&] { return write_deployment(plan_, sizing_, process_indexes, context_.workspace, wiring_); })
@@ -79,6 +81,9 @@ class Run final : private EventHost {
                     .uses_gro = context_.options.uses_gro,
                     .descriptor_count = descriptor_count};
     wiring_.connect_load_generator(setup);
+    srt_audience_.emplace(
+        SrtSetup{links_, context_.record, deployment_.srt_accesses, setup.local_addresses, setup.uses_gro},
+        sizing_.load_thread_count);
     audience_.emplace(context_, emulator_, process_indexes, std::move(setup), sizing_.load_thread_count);
     emulator_.start(sizing_.emulator_heap_bytes);
     return {};
@@ -140,6 +145,7 @@ class Run final : private EventHost {
     run_until(plan_.get_end_time());
     longest_stall_ = stall_monitor.stop();
     load_result_ = audience_->finish(usage_);
+    usage_["load_generator"].cpu_time += srt_audience_->finish(load_result_.totals);
     cluster_.add_usage(usage_);
     return check_interruption();
   }
@@ -251,9 +257,15 @@ class Run final : private EventHost {
 
   Result<> check_interruption() const { return is_interrupted_ ? make_error("interrupted") : Result<>(); }
 
+  bool uses_srt(size_t subscription_index) const {
+    return plan_.subscriptions[subscription_index].transport != Transport::kNative;
+  }
+
   void stop_process(Host host, const PlannedEvent& event) override { cluster_.get_process(host).stop(event); }
   void restart_process(Host host) override { context_.record_result("lab", cluster_.get_process(host).start()); }
   void set_paused(Host host, bool is_paused) override {
+    if (host.kind == Host::Kind::kSubscriber && uses_srt(host.index))
+      return srt_audience_->set_stalled(host.index, is_paused);
     if (host.kind == Host::Kind::kSubscriber) return audience_->set_stalled(host.index, is_paused);
     cluster_.get_process(host).set_paused(is_paused);
   }
@@ -263,9 +275,15 @@ class Run final : private EventHost {
   void set_cpu_limit(Host host, std::optional<double> cores, Duration /*end*/) override {
     cluster_.get_process(host).set_cpu_limit(cores);
   }
-  void request_subscription(size_t subscription_index) override { audience_->request_subscription(subscription_index); }
-  bool is_admitted(size_t subscription_index) const override { return audience_->is_admitted(subscription_index); }
+  void request_subscription(size_t subscription_index) override {
+    if (uses_srt(subscription_index)) return srt_audience_->request_subscription(subscription_index);
+    audience_->request_subscription(subscription_index);
+  }
+  bool is_admitted(size_t subscription_index) const override {
+    return audience_->is_admitted(subscription_index) || srt_audience_->is_admitted(subscription_index);
+  }
   void add_subscription_event(size_t subscription_index, const PlannedEvent& event) override {
+    if (uses_srt(subscription_index)) return srt_audience_->apply_event(subscription_index, event);
     audience_->apply_event(subscription_index, event);
   }
   void start_replay(const PlannedReplay& replay) override {
@@ -286,6 +304,7 @@ class Run final : private EventHost {
   SaturationMonitor saturation_monitor_;
   CpuTicks host_ticks_ = read_core_ticks(context_.cores.node_cores);
   std::optional<Audience> audience_;
+  std::optional<SrtAudience> srt_audience_;
   std::optional<EventDriver> driver_;
   std::optional<Timer> event_timer_;  // It runs on after the scenario's end, to undo events.
   size_t sample_count_ = 0;

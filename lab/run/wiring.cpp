@@ -100,6 +100,8 @@ void Wiring::assign_addresses(size_t node_index, const Sizing& sizing) {
   if (node.role != Role::kEdge) return;
 
   node.worker_count = sizing.edge_worker_count;
+  if (plan_.scenario.srt_sockets + plan_.scenario.srt_groups > 0)
+    node.srt_address = addresses_.get_srt_address(node_index);
   node.listen_addresses = node.addresses;
   const size_t region = plan_.nodes[node_index].region;
   node.addresses = {add_forwarding(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "transport/connection/connection.h"
@@ -127,6 +128,16 @@ void keep_random_members(std::vector<size_t>& members, size_t count, Random& ran
   }
   members.resize(count);
   std::sort(members.begin(), members.end());
+}
+
+void assign_transports(Plan& plan) {
+  std::vector<size_t> members(plan.subscriptions.size());
+  std::iota(members.begin(), members.end(), 0);
+  Random random = plan.make_random("transports");
+  keep_random_members(members, plan.scenario.srt_sockets + plan.scenario.srt_groups, random);
+  for (const size_t index : members) plan.subscriptions[index].transport = Transport::kSrtSocket;
+  keep_random_members(members, plan.scenario.srt_groups, random);
+  for (const size_t index : members) plan.subscriptions[index].transport = Transport::kSrtGroup;
 }
 
 size_t get_share(size_t count, double percent) {
@@ -323,6 +334,7 @@ Plan make_plan(const Scenario& scenario) {
   add_subscriptions(plan, {.action = Action::kJoin, .count = scenario.subscriptions});
   add_events(plan);
   assign_sites(plan);
+  assign_transports(plan);
   return plan;
 }
 

@@ -44,6 +44,8 @@ struct PlannedFeed {
   Sequence start_sequence = 0;
 };
 
+enum class Transport : uint8_t { kNative, kSrtSocket, kSrtGroup };
+
 struct PlannedSubscription {
   size_t feed = 0;
   size_t region = 0;
@@ -53,6 +55,7 @@ struct PlannedSubscription {
   // Each is the lowest index into Plan::subscriptions of those that share it. Without shared_sites, the own index.
   size_t site = 0;    // The access link, uplinks and clock of one rights-holder in one region.
   size_t stream = 0;  // One feed that the site receives.
+  Transport transport = Transport::kNative;
 };
 
 struct PlannedReplay {

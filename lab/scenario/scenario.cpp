@@ -121,6 +121,20 @@ void parse_subscribers(TomlValue table, Scenario& scenario) {
   }
 }
 
+void parse_srt_callers(TomlValue table, Scenario& scenario) {
+  size_t remaining_count = scenario.subscriptions;
+  for (const Event& event : scenario.events) remaining_count += event.action == Action::kJoin ? event.count : 0;
+  for (const auto& [key, count] :
+       {std::pair("srt_sockets", &scenario.srt_sockets), std::pair("srt_groups", &scenario.srt_groups)}) {
+    const TomlValue value = table[key];
+    if (!value) continue;
+    *count = parse_count(value, 0, remaining_count);
+    remaining_count -= std::min(*count, remaining_count);
+    if (scenario.shared_sites || scenario.feeds.publishers_per_feed > 1)
+      value.reject("SRT callers cannot be combined with shared_sites or with standby publishers");
+  }
+}
+
 Expectations parse_expectations(TomlValue table) {
   Expectations expect;
   if (const auto value = table["max_missed_packets"]) expect.max_missed_packets = parse_count(value, 0, kMaxInteger);
@@ -181,6 +195,7 @@ Result<Scenario> parse_scenario(const std::string& text, const std::string& file
   if (const auto value = root["clocks"]["drift_ppm"]) scenario.clock_drift_ppm = parse_range(value, -10'000, 10'000);
   parse_subscribers(root["subscribers"], scenario);
   for (const TomlValue table : root["events"].get_elements()) scenario.events.push_back(parse_event(table, scenario));
+  parse_srt_callers(root["subscribers"], scenario);
   scenario.expect = parse_expectations(root["expect"]);
   return document->finish().map([&] { return std::move(scenario); });
 }

@@ -206,6 +206,9 @@ struct Scenario {
   size_t subscriptions = 0;
   double zipf_exponent = 0;
   bool shared_sites = false;
+  // Among all subscriptions, those of joins too.
+  size_t srt_sockets = 0;
+  size_t srt_groups = 0;
   std::vector<Event> events;
   Expectations expect;
 };

@@ -72,7 +72,9 @@ void add_generate_command(CLI::App& app) {
 
 void add_simulate_commands(CLI::App& app, int& exit_status) {
   const auto options = std::make_shared<SimulationOptions>(SimulationOptions{.thread_count = count_available_cores()});
-  const auto simulate = [options](const Plan& plan) -> Result<Report> {
+  const auto simulate = [options](const Plan& plan) -> CommandResult<Report> {
+    if (plan.scenario.srt_sockets + plan.scenario.srt_groups > 0)
+      return make_usage_error({"SRT callers work only in run"});
     configure_simulation_logging();
     return check_memory(plan).map([&] { return Simulation(plan, *options).finish(); });
   };

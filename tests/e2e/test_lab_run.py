@@ -162,6 +162,17 @@ def test_passes_through_faults_of_every_kind_with_wrong_clocks(start_run):
     assert report["peak_rss_mb"]["edge"] > 1
 
 
+def test_srt_groups_miss_nothing_through_an_edge_crash_and_single_sockets_reconnect(start_run):
+    events = [
+        format_event(2, "join", count=8, over_s=1),
+        format_event(5, "kill", "edge:*:0", duration_s=1),
+        format_event(11, "leave", count=2, over_s=1),
+    ]
+    report = start_run(format_scenario(13, events, tables="srt_sockets = 6\nsrt_groups = 6\n")).read_passed_report()
+    assert report["subscriptions"]["admitted"] == 16
+    assert 0 < report["packets"]["excused"] < report["packets"]["on_time"] / 3
+
+
 @pytest.mark.parametrize("process_count", ["4", "24"])
 def test_shared_sites_receive_each_feed_once_for_all_their_outputs(start_run, process_count):
     events = [

@@ -134,6 +134,7 @@ void SrtCaller::receive(Instant now, const SrtPacket& packet) {
     request_.cookie = response->cookie;
     request_.capabilities = SrtCapabilities{.send_latency_ms = to_latency_field(options_.min_latency)};
     request_.stream_id = options_.stream_id;
+    request_.group = options_.group;
     if (options_.keys) request_.key_material = options_.keys->encode_key_material();
     send_time_ = kLongAgo;
   }

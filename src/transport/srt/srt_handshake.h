@@ -43,6 +43,7 @@ struct SrtCallerOptions {
   std::string stream_id;
   Duration min_latency = 120ms;
   std::optional<SrtKeys> keys;
+  std::optional<SrtGroup> group;
 };
 
 // Calls a listening receiver.

@@ -50,8 +50,14 @@ SrtKeys SrtKeys::generate(std::string_view passphrase, size_t key_bytes) {
 std::optional<SrtKeys> SrtKeys::unwrap(Bytes key_material, std::string_view passphrase) {
   if (!is_supported_key_material(key_material)) return std::nullopt;
   const size_t key_bytes = get_key_bytes(key_material);
-  SrtKeys keys{load_integer<Block>(&key_material[kSaltOffset])};
-  keys.wrapping_key = derive_wrapping_key(passphrase, keys.salt, key_bytes);
+  return unwrap_with_key(key_material,
+                         derive_wrapping_key(passphrase, load_integer<Block>(&key_material[kSaltOffset]), key_bytes));
+}
+
+std::optional<SrtKeys> SrtKeys::unwrap_with_key(Bytes key_material, Buffer wrapping_key) {
+  if (!is_supported_key_material(key_material)) return std::nullopt;
+  const size_t key_bytes = get_key_bytes(key_material);
+  SrtKeys keys{load_integer<Block>(&key_material[kSaltOffset]), std::move(wrapping_key)};
   const std::optional<Buffer> plaintext = unwrap_key(keys.wrapping_key, key_material.subspan(kWrapOffset));
   if (!plaintext) return std::nullopt;
   const uint8_t* key = plaintext->data();

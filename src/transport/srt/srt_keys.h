@@ -20,6 +20,8 @@ struct SrtKeys {
   static SrtKeys generate(std::string_view passphrase, size_t key_bytes);
   // Fails if `key_material` is not supported, or was made with another passphrase.
   static std::optional<SrtKeys> unwrap(Bytes key_material, std::string_view passphrase);
+  // The same without the derivation, for later key material of a connection.
+  static std::optional<SrtKeys> unwrap_with_key(Bytes key_material, Buffer wrapping_key);
 
   // Replaces a stream key with a random one.
   void replace_key(SrtKeyIndex index);

@@ -1,0 +1,1 @@
+add_module(lab_srt feedrelay_lab_emulator feedrelay_lab_check feedrelay_srt_protocol)
