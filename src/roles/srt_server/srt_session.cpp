@@ -48,7 +48,7 @@ SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSe
   const Duration lead = choose_release_lead(options);
   return {.feed = options.feed,
           .release_granularity = get_srt_send_interval(options.latency),
-          .pinned_edge = NodeContact{edge.credentials.get_identity().name, {kEdgeRoute.remote}},
+          .pinned_edge = PinnedEdge{{edge.credentials.get_identity().name, {kEdgeRoute.remote}}, options.receiver_id},
           .early_release = EarlyRelease{lead, lead / 3}};
 }
 

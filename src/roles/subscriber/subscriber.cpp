@@ -81,7 +81,8 @@ class Subscriber::State final : public SubscriberHost {
         options_(options),
         identity_(environment.credentials),
         selector_(options.pinned_edge
-                      ? create_pinned_edge_selector(environment, *options.pinned_edge, options.feed, *this)
+                      ? create_pinned_edge_selector(environment, options.pinned_edge->contact, options.feed,
+                                                    options.pinned_edge->receiver_id, *this)
                       : create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
     if (options.site) site_.emplace(std::move(options.site), options.rank);
   }

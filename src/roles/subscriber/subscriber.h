@@ -23,6 +23,12 @@ class SubscriberListener : public OutputListener {
   virtual void write_released_packets(Instant /*now*/) {}
 };
 
+// See create_pinned_edge_selector.
+struct PinnedEdge {
+  NodeContact contact;
+  uint32_t receiver_id = 0;
+};
+
 struct SubscriberOptions {
   std::string feed;
   std::vector<NodeContact> gateways;
@@ -32,8 +38,8 @@ struct SubscriberOptions {
   // Shared by the feeds behind one access link. A shortage there suspends those with the highest `rank` first.
   std::shared_ptr<SiteBudget> site;
   size_t rank = 0;
-  // Set in place of `gateways` if the subscriber runs inside this edge. See create_pinned_edge_selector.
-  std::optional<NodeContact> pinned_edge;
+  // Set in place of `gateways` if the subscriber runs inside this edge.
+  std::optional<PinnedEdge> pinned_edge;
   // Set if the listener's receiver holds the packets until their slots.
   std::optional<EarlyRelease> early_release;
   // Releases only at multiples of `release_granularity`, so that the subscribers of one thread share their wake-ups.

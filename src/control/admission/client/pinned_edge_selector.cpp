@@ -9,16 +9,22 @@ constexpr Duration kRenewalInterval = 1500ms;
 constexpr Duration kRetryInterval = 250ms;
 // For this long, a denial that joins in progress may have caused is no verdict.
 constexpr Duration kAnswerTimeout = 1500ms;
+// The edge then asks the coordinator whether the subscription was admitted before.
+constexpr WallTime kExpiredTicketTime{1s};
 
 class PinnedSelector final : public EdgeSelector {
  public:
-  PinnedSelector(const Environment& environment, NodeContact edge, std::string feed, SubscriberHost& host)
+  PinnedSelector(const Environment& environment, NodeContact edge, std::string feed, uint32_t receiver_id,
+                 SubscriberHost& host)
       : host_(host),
         edge_(std::move(edge)),
         claim_{.sequence = 1,
                .kind = ClaimKind::kPrimary,
                .feed = std::move(feed),
-               .subscription_id = mix_bits(environment.seed ^ hash_text("pinned edge selector")),
+               .subscription_id =
+                   uint64_t{receiver_id} << 32 |
+                   (mix_bits(environment.seed ^ hash_text("pinned edge selector")) & SubscriptionKey::kConnectionMask),
+               .ticket_expiry = kExpiredTicketTime,
                .generation = 1} {}
 
   void add_peer(Instant now, PeerId /*peer*/, const Identity& /*identity*/) override {
@@ -42,6 +48,8 @@ class PinnedSelector final : public EdgeSelector {
     if (is_accepted_) {
       suspension_ = reply->suspension != Denial::kNone ? reply->suspension : reply->denial;
       claim_.is_suspended = suspension_ != Denial::kNone;
+    } else if (reply->is_draining) {
+      refuse(now, get_reason_name(Denial::kEdgeDraining));
     } else if (reply->denial == Denial::kNone) {
       is_accepted_ = true;
       host_.report_verdict(now, {});
@@ -91,8 +99,9 @@ class PinnedSelector final : public EdgeSelector {
 }  // namespace
 
 std::unique_ptr<EdgeSelector> create_pinned_edge_selector(const Environment& environment, NodeContact edge,
-                                                          std::string feed, SubscriberHost& host) {
-  return std::make_unique<PinnedSelector>(environment, std::move(edge), std::move(feed), host);
+                                                          std::string feed, uint32_t receiver_id,
+                                                          SubscriberHost& host) {
+  return std::make_unique<PinnedSelector>(environment, std::move(edge), std::move(feed), receiver_id, host);
 }
 
 }  // namespace feedrelay

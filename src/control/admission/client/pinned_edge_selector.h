@@ -6,8 +6,9 @@
 namespace feedrelay {
 
 // Claims `feed` at `edge` only, and asks no directory. Every refusal is final, and so is the loss of the connection:
-// only the receiver can move to another edge.
+// only the receiver can move to another edge. If an earlier connection with `receiver_id` has ended or failed, this one
+// keeps its admission and rank.
 std::unique_ptr<EdgeSelector> create_pinned_edge_selector(const Environment& environment, NodeContact edge,
-                                                          std::string feed, SubscriberHost& host);
+                                                          std::string feed, uint32_t receiver_id, SubscriberHost& host);
 
 }  // namespace feedrelay

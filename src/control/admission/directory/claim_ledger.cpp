@@ -204,6 +204,30 @@ std::optional<WallTime> ClaimLedger::find_admission_time(Instant now, const Subs
   return subscription->admission_time;
 }
 
+void ClaimLedger::transfer_admission(Instant now, const SubscriptionKey& key) {
+  const auto entry = holders_.find(key.holder);
+  if (entry == holders_.end() || entry->second.subscriptions.contains(key)) return;
+  Holder& holder = entry->second;
+  constexpr uint64_t kMask = SubscriptionKey::kConnectionMask;
+  const auto end = holder.subscriptions.upper_bound({key.holder, key.feed, key.id | kMask});
+  Subscription* oldest = nullptr;
+  for (auto other = holder.subscriptions.lower_bound({key.holder, key.feed, key.id & ~kMask}); other != end; ++other) {
+    Subscription& candidate = other->second;
+    if (!candidate.is_void() && now - candidate.notice_time <= kTicketLifetime &&
+        std::ranges::none_of(candidate.claims, [&](const HeldClaim& claim) { return is_held(now, claim); }) &&
+        (oldest == nullptr || candidate.admission_time < oldest->admission_time))
+      oldest = &candidate;
+  }
+  if (oldest == nullptr) return;
+  holder.set_state(*oldest, State::kVoid);
+  Subscription& successor = holder.subscriptions[key] = {.key = key,
+                                                         .notice_time = oldest->notice_time,
+                                                         .admission_time = oldest->admission_time,
+                                                         .max_subscriptions = oldest->max_subscriptions};
+  if (const Subscription* displaced = holder.set_state(successor, State::kInterrupted))
+    void_tickets_.push_back({displaced->key, displaced->admission_time});
+}
+
 bool ClaimLedger::is_ticket_void(const SubscriptionKey& key) const {
   const Subscription* subscription = find_subscription(key);
   return subscription != nullptr && subscription->is_void();

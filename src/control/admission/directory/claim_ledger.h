@@ -44,6 +44,8 @@ class ClaimLedger {
   // Set if `key` is running, or may return from an outage within `max_subscriptions`. It then needs no ticket.
   std::optional<WallTime> find_admission_time(Instant now, const SubscriptionKey& key,
                                               uint32_t max_subscriptions) const;
+  // If `key` is unknown, it takes over the admission of an earlier connection of its receiver that holds no claim.
+  void transfer_admission(Instant now, const SubscriptionKey& key);
   bool is_ticket_void(const SubscriptionKey& key) const;
   // One entry for each subscription that has lowered its primary claim within kFailoverTime, and has no other yet.
   std::vector<FeedKey> list_moving_feeds(Instant now) const;

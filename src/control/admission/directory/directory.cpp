@@ -197,6 +197,7 @@ class Directory final : public RelayAdmissionService {
   }
 
   BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+    if (request.subscription) ledger_.transfer_admission(now, *request.subscription);
     const bool is_ticket_void = request.subscription && ledger_.is_ticket_void(*request.subscription);
     if (std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
       return {request.id, Denial::kNone, {}, is_ticket_void};

@@ -28,6 +28,9 @@ struct SubscriptionKey {
   FeedKey feed = 0;
   uint64_t id = 0;  // Chosen by the subscriber.
 
+  // The connections of one SRT receiver have IDs that differ only in these bits.
+  static constexpr uint64_t kConnectionMask = UINT32_MAX;
+
   auto operator<=>(const SubscriptionKey&) const = default;
 
   template <class Visitor>

@@ -62,6 +62,28 @@ TEST_F(ClaimLedgerTest, KeepsAsManyEndedTicketsValidAsWereAdmittedAtOneTime) {
   EXPECT_TRUE(is_honoured(2));
 }
 
+TEST_F(ClaimLedgerTest, OneLaterConnectionOfAReceiverTakesOverTheAdmissionOfOneThatHasFailed) {
+  const WallTime admission_time{1h};
+  const auto transfer_admission = [&](uint64_t receiver_id, uint64_t connection_id) {
+    const SubscriptionKey key{kHolder, 0, receiver_id << 32 | connection_id};
+    ledger.transfer_admission(now, key);
+    return ledger.find_admission_time(now, key, 1);
+  };
+  ledger.apply_notice(now, PeerId{1},
+                      {.subscription = {kHolder, 0, uint64_t{5} << 32},
+                       .kind = ClaimKind::kPrimary,
+                       .origin = ClaimOrigin::kBudget,
+                       .admission_time = admission_time});
+  EXPECT_FALSE(transfer_admission(5, 1));  // A backup connection.
+  ledger.mark_edge_down(PeerId{1}, now);
+  EXPECT_FALSE(transfer_admission(6, 2));
+  EXPECT_EQ(transfer_admission(5, 2), admission_time);
+  EXPECT_EQ(transfer_admission(5, 2), admission_time);
+  EXPECT_TRUE(is_honoured(uint64_t{5} << 32 | 2));
+  EXPECT_FALSE(transfer_admission(5, 3));
+  EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
+}
+
 TEST_F(ClaimLedgerTest, NewCoordinatorHonoursEveryTicketAfterAnOutage) {
   for (uint64_t id = 0; id < 10; ++id) notify(1, id, ClaimKind::kStandby, ClaimOrigin::kEarlierNotice);
   for (uint64_t id = 0; id < 20; ++id) EXPECT_TRUE(is_honoured(id)) << id;
