@@ -9,10 +9,10 @@
 namespace feedrelay {
 namespace {
 
-// A join costs the worker about 2 ms. Without a limit, a surge of joins would make it look saturated, and the retries
+// A join costs the worker under 1 ms. Without a limit, a surge of joins would make it look saturated, and the retries
 // of the refused callers would keep it so. Further requests are ignored, and their callers repeat them every 250 ms.
-constexpr DataRate kJoinRate{100};
-constexpr double kJoinBurst = 24;
+constexpr DataRate kJoinRate{300};
+constexpr double kJoinBurst = 48;
 constexpr size_t kMaxLoginCount = 64;
 constexpr size_t kMaxLoginsPerAddress = 8;
 // A caller that has waited this long is told why, before it gives up.
@@ -73,6 +73,7 @@ SrtServer::SrtServer(Environment environment, Network& caller_network, std::shar
       groups_(groups),
       worker_network_(*environment_.network, subscriber_queue_),
       listener_(caller_network),
+      token_key_(TokenKeys(environment_.credentials).derive_key(environment_.credentials.get_identity())),
       output_host_{caller_network, groups, options_.call_address, options_.listen_address} {
   update_outputs(environment_.start_time);
 }
@@ -209,6 +210,10 @@ void SrtServer::add_session(Instant now, SrtSessionOptions options) {
   std::erase_if(plaintexts_, [](const auto& entry) { return entry.second.expired(); });
   options.plaintexts = plaintexts_[feed].lock();
   if (!options.plaintexts) plaintexts_[feed] = options.plaintexts = std::make_shared<PlaintextCache>();
+  // The edge has verified the grant's certificate, so the handshake with itself need not do that again.
+  const Identity& edge = environment_.credentials.get_identity();
+  options.ticket = issue_ticket(edge, edge, token_key_, options.authentication.grant->credentials.get_identity(),
+                                environment_.get_wall_time(now));
   const uint32_t socket_id = options.socket_id;
   socket_ids_[{options.request.route.remote, options.request.handshake.socket_id}] = socket_id;
   auto session = std::make_unique<SrtSession>(now, std::move(options), environment_, worker_queue_, caller_network_);

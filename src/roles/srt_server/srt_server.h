@@ -94,6 +94,7 @@ class SrtServer final : public Node {
   DivertingNetwork worker_network_;
   Node* worker_ = nullptr;
   SrtListener listener_;
+  const Block token_key_;
   std::map<CallerKey, uint32_t> socket_ids_;                // 0 during the login.
   std::map<std::array<uint8_t, 16>, size_t> login_counts_;  // By IP address.
   size_t login_count_ = 0;

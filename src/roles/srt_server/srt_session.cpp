@@ -46,10 +46,12 @@ Duration choose_release_lead(const SrtSessionOptions& options) {
 
 SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
   const Duration lead = choose_release_lead(options);
-  return {.feed = options.feed,
-          .release_granularity = get_srt_send_interval(options.latency),
-          .pinned_edge = PinnedEdge{{edge.credentials.get_identity().name, {kEdgeRoute.remote}}, options.receiver_id},
-          .early_release = EarlyRelease{lead, lead / 3}};
+  return {
+      .feed = options.feed,
+      .release_granularity = get_srt_send_interval(options.latency),
+      .pinned_edge =
+          PinnedEdge{{edge.credentials.get_identity().name, {kEdgeRoute.remote}}, options.receiver_id, options.ticket},
+      .early_release = EarlyRelease{lead, lead / 3}};
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ struct SrtSessionOptions {
   Duration latency{};
   Duration delay{};
   std::shared_ptr<PlaintextCache> plaintexts;
+  std::optional<ResumptionTicket> ticket;        // Of the edge, for the holder.
   std::unique_ptr<SrtGroupMember> group_member;  // Null unless the request has a group.
   // Set if the edge has called. `request` then has only the route and the socket ID.
   std::optional<SrtConnectionTerms> call_terms;

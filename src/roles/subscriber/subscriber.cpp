@@ -84,6 +84,7 @@ class Subscriber::State final : public SubscriberHost {
                       ? create_pinned_edge_selector(environment, options.pinned_edge->contact, options.feed,
                                                     options.pinned_edge->receiver_id, *this)
                       : create_edge_selector(environment, std::move(options.gateways), options.feed, *this)) {
+    if (options.pinned_edge && options.pinned_edge->ticket) endpoint_->add_ticket(*options.pinned_edge->ticket);
     if (options.site) site_.emplace(std::move(options.site), options.rank);
   }
 

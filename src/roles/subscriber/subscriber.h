@@ -12,6 +12,7 @@
 #include "roles/subscriber/delivery_reporter.h"
 #include "roles/subscriber/site_budget.h"
 #include "transport/connection/environment.h"
+#include "transport/connection/resumption.h"
 
 namespace feedrelay {
 
@@ -27,6 +28,7 @@ class SubscriberListener : public OutputListener {
 struct PinnedEdge {
   NodeContact contact;
   uint32_t receiver_id = 0;
+  std::optional<ResumptionTicket> ticket;
 };
 
 struct SubscriberOptions {

@@ -162,6 +162,8 @@ Connection& Endpoint::dial(Instant now, const DialOptions& options, ConnectionHa
   return state_->dial(now, options, handler);
 }
 
+void Endpoint::add_ticket(const ResumptionTicket& ticket) { state_->get_table().add_ticket({ticket}); }
+
 void Endpoint::set_revoked_serials(Instant now, std::vector<std::string> serials) {
   state_->get_table().set_revoked_serials(now, std::move(serials));
 }

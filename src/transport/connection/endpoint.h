@@ -12,6 +12,8 @@
 
 namespace feedrelay {
 
+struct ResumptionTicket;
+
 struct DialOptions {
   std::string peer_name;      // The peer must hold a node certificate with this name.
   std::vector<Route> routes;  // One per path, at most kMaxPaths.
@@ -72,6 +74,8 @@ class Endpoint final : public Node {
 
   // `handler` must stay valid until on_closed or Connection::close. No callback runs during this call.
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler);
+  // Later dials of its node resume with `ticket`.
+  void add_ticket(const ResumptionTicket& ticket);
   // Closes, and from now on refuses, connections whose peer certificate has one of `serials`.
   void set_revoked_serials(Instant now, std::vector<std::string> serials);
   bool is_revoked_or_expired(Instant now, const Identity& peer) const;
