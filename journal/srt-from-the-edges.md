@@ -63,6 +63,20 @@ Any client could claim to be an SRT connection, so that claim names nobody: the 
 The first measurement met the target of 150 streams per core, so nothing is tuned yet: 181 (150 to 222), against 22 for
 libsrt 1.5.7. With GRO at the callers it is 366, so half of the time is the kernel's segmentation on loopback.
 
+## Replacing libsrt in `subscribe`
+
+Not done, because `subscribe`'s outputs document options that the new sender does not have: `mode=rendezvous` (a second handshake state machine),
+`packetfilter` (FEC, which the sender refuses), `tsbpdmode=0` and `tlpktdrop=0` (delivery without deadlines, whereas the sender's buffer is ordered by them),
+`maxbw`, `inputbw` and `oheadbw` (a rate limit), and `minversion` with peers older than SRT 1.3 (HSv4). Using it only for URLs without those would keep both
+paths and give one URL two behaviours. `publish` needs libsrt's receiver in any case.
+
+## A caller's rank
+
+A caller cannot present a ticket. Deriving the subscription's ID from the holder, feed and IP address would make a main and a backup connection replace each
+other. Passing tickets between the two edges fails when the one that has it restarts. Only the coordinator knows whether the earlier connection still holds a claim, so
+the upper half of the ID names the receiver, and the coordinator transfers one lapsed admission to the new ID. It does so at the request, not at the claim's
+notice: otherwise many simultaneous calls would all inherit the same admission, outside the region's budget.
+
 ## Groups
 
 Stateless numbering fails: the caller fixes the first sequence number, and closes at a jump beyond its buffer, so a
