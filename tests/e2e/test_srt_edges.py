@@ -266,7 +266,11 @@ def test_records_have_the_decoders_gaps_through_cuts_and_a_change_of_edge(networ
         wait_until(lambda: len(list_pauses(received)) == 2, "the decoder has resumed")
         wait_until(lambda: not any(gap["ongoing"] for gap in read_gaps(network)), "the gaps have ended")
         report = read_report(network)
+        status = json.loads(network.fetch_admin_page(get_edge(backup_url), "/status"))
 
+    # The second connection has kept the first one's admission, and so its rank.
+    assert (status["admission"]["accepted_requests"], status["admission"]["failover_requests"]) == (0, 1)
+    assert status["endpoint"]["resumed_handshakes"] >= 1
     assert [(gap["cause"], gap["reason"]) for gap in report["gaps"]] == [
         ("unknown", None),
         ("network", "edge_draining"),
