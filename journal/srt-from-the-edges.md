@@ -18,6 +18,11 @@ edge at 124 callers and 75 to 100% CPU: the handshakes made it look saturated, a
 Joins are now paced before any key derivation, and the same core admits 812 callers in 10 s. Both runs shared the host
 with other work, the first one more so.
 
+The edge now issues the holder a resumption ticket for itself, so that handshake verifies and signs nothing, and a worker starts 300 joins a second
+in place of 100. In `srt-join-burst`, three alternating runs each, the slowest first keyframe went from 4.4 to 4.5 s to 2.7 s, and nobody missed a packet in either.
+A wrong guess: that the edges' CPU time would show the ticket's gain. It was 14.8 to 15.1 s before and 14.7 to 15.4 s after, for 1.5% more packets, so the gain that was
+measured is that of the rate.
+
 A model-run test found that a hosted subscriber's records need care. It blamed a stalled edge on the holder's host, and
 the early release hid a publisher's restart of under 1.3 s, because the next epoch was released before the signal timed out.
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRenewalInterval = 1500ms;
 constexpr Duration kRetryInterval = 250ms;
-// For this long, a denial that joins in progress may have caused is no verdict.
+// For this long, a denial that joins in progress or the start of the edge may have caused is no verdict.
 constexpr Duration kAnswerTimeout = 1500ms;
 // The edge then asks the coordinator whether the subscription was admitted before.
 constexpr WallTime kExpiredTicketTime{1s};
@@ -53,7 +53,8 @@ class PinnedSelector final : public EdgeSelector {
     } else if (reply->denial == Denial::kNone) {
       is_accepted_ = true;
       host_.report_verdict(now, {});
-    } else if (reply->denial != Denial::kCapacityUnconfirmed || now >= answer_deadline_) {
+    } else if ((reply->denial != Denial::kCapacityUnconfirmed && reply->denial != Denial::kEdgeIsolated) ||
+               now >= answer_deadline_) {
       refuse(now, get_reason_name(reply->denial));
     }
   }
