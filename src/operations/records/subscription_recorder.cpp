@@ -137,6 +137,17 @@ SubscriptionRecorder::Silence SubscriptionRecorder::find_silence(WallTime now, c
   return silence;
 }
 
+// Subscribers' clocks may be wrong, so they report only durations.
+WallTime SubscriptionRecorder::find_acceptance_time(WallTime report_time, Duration delay, const SeriesKey& series,
+                                                    const DeliveryReport& report) const {
+  // A later process may send a final report, and has only its wall clock for the time between the two.
+  for (const DeliverySpan& span : report.spans) {
+    const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
+    if (held != nullptr) return held->start - span.start;
+  }
+  return report_time - report.age + std::clamp<Duration>(report.release_lead.value_or(0s), 0s, delay);
+}
+
 void SubscriptionRecorder::record_report(const ClockReading& time, Duration delay, const std::string& edge,
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
@@ -152,16 +163,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
   }
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
-  // Subscribers' clocks may be wrong, so they report only durations.
-  WallTime acceptance_time =
-      time.wall_time - forwarded.wait - report.age + std::clamp<Duration>(report.release_lead.value_or(0s), 0s, delay);
-  // A later process may send a final report, and has only its wall clock for the time between the two.
-  for (const DeliverySpan& span : report.spans) {
-    const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
-    if (held == nullptr) continue;
-    acceptance_time = held->start - span.start;
-    break;
-  }
+  const WallTime acceptance_time = find_acceptance_time(time.wall_time - forwarded.wait, delay, series, report);
   if (!subscription.acceptance_time || abs(acceptance_time - *subscription.acceptance_time) > kMaxClockDifference)
     subscription.acceptance_time = acceptance_time;
   subscription.edge = edge;

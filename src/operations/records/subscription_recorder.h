@@ -71,6 +71,8 @@ class SubscriptionRecorder {
   };
 
   Silence find_silence(WallTime now, const SeriesKey& series, const DeliveryReport& report) const;
+  WallTime find_acceptance_time(WallTime report_time, Duration delay, const SeriesKey& series,
+                                const DeliveryReport& report) const;
   bool has_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
