@@ -1,1 +1,2 @@
-add_module(roles_protocol feedrelay_admission_protocol)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+add_module(roles_protocol feedrelay_admission_protocol PkgConfig::ISAL)

@@ -1,7 +1,8 @@
 #include "roles/protocol/input_history.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
-#include <string_view>
 #include <utility>
 
 #include "core/base/random.h"
@@ -9,10 +10,8 @@
 
 namespace feedrelay {
 
-// libstdc++ hashes with a fixed seed.
-uint64_t hash_payload(Bytes payload) {
-  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(payload.data()), payload.size()}) >> 22;
-}
+// Payloads that end with their own CRC of the same kind would all collide, so it is a variant that no format uses.
+uint64_t hash_payload(Bytes payload) { return mix_bits(crc64_jones_norm(1, payload.data(), payload.size())) >> 22; }
 
 std::optional<ClockReference> StreamTail::find_clock_reference(Bytes payload) {
   for (size_t end = payload.size() % kTsPacketBytes == 0 ? payload.size() : 0; end > 0; end -= kTsPacketBytes) {

@@ -16,10 +16,45 @@ constexpr DataRate kMaxAnchorRate{400};
 constexpr double kMaxAnchorBurst = kMaxLogSize / 2.0;
 // Padding and tables are listed and retracted once each, which must not count as a loop.
 constexpr int kMaxRetractionBalance = 4;
+constexpr size_t kMaxPendingCount = 1024;
+constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
 void AnchorSampler::add_payload(Instant arrival_time, uint64_t hash) {
+  pending_.push_back({arrival_time, hash});
+  if (pending_.size() == kMaxPendingCount) sample_pending_payloads();
+}
+
+void AnchorSampler::clear_log() {
+  sample_pending_payloads();
+  log_.discard_before(log_.get_end_index());
+}
+
+const DigestLog& AnchorSampler::get_log() {
+  sample_pending_payloads();
+  return log_;
+}
+
+std::optional<Duration> AnchorSampler::get_loop_period() {
+  sample_pending_payloads();
+  return retraction_balance_ > 0 ? std::optional(period_) : std::nullopt;
+}
+
+void AnchorSampler::sample_pending_payloads() {
+  size_t prefetch_index = 0;
+  for (size_t index = 0; index < pending_.size(); ++index) {
+    for (; prefetch_index < std::min(index + kPrefetchDistance, pending_.size()); ++prefetch_index) {
+      const auto short_hash = static_cast<uint32_t>(pending_[prefetch_index].hash);
+      current_.hashes.prefetch(short_hash);
+      previous_.hashes.prefetch(short_hash);
+    }
+    sample_payload(pending_[index].arrival_time, pending_[index].hash);
+  }
+  pending_.clear();
+}
+
+void AnchorSampler::sample_payload(Instant arrival_time, uint64_t hash) {
   if (arrival_time >= current_.start_time + kMaxInputLag || current_.hashes.size() >= kMaxGenerationSize) {
     previous_ = std::exchange(current_, {arrival_time});
     current_.hashes.reserve(previous_.hashes.size());

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <optional>
+#include <vector>
 
 #include "core/base/token_bucket.h"
 #include "roles/publisher/digest_log.h"
@@ -22,13 +23,11 @@ class AnchorSampler {
   // `arrival_time` never decreases. `hash` is that of hash_payload.
   void add_payload(Instant arrival_time, uint64_t hash);
   // The log starts with the next entry.
-  void clear_log() { log_.discard_before(log_.get_end_index()); }
+  void clear_log();
 
-  const DigestLog& get_log() const { return log_; }
+  const DigestLog& get_log();
   // Empty unless the input is a loop.
-  std::optional<Duration> get_loop_period() const {
-    return retraction_balance_ > 0 ? std::optional(period_) : std::nullopt;
-  }
+  std::optional<Duration> get_loop_period();
 
  private:
   // What the input had during kMaxInputLag.
@@ -38,10 +37,20 @@ class AnchorSampler {
     absl::flat_hash_map<uint64_t, Instant> anchor_times;
   };
 
+  struct Payload {
+    Instant arrival_time;
+    uint64_t hash = 0;
+  };
+
+  void sample_pending_payloads();
+  void sample_payload(Instant arrival_time, uint64_t hash);
   void add_anchor(Instant arrival_time, uint64_t hash);
   void retract_anchor(Instant arrival_time, uint64_t hash);
   void append_entry(const DigestLog::Entry& entry);
 
+  // Every lookup in the generations misses the CPU cache. So payloads wait until a result is read, and their misses
+  // overlap.
+  std::vector<Payload> pending_;
   Generation current_;
   Generation previous_;
   DigestLog log_;

@@ -181,16 +181,17 @@ PacketHeader FeedStamper::stamp_packet(Instant now, const PublisherInput& input,
   if (!epoch_.has_key(epoch_.get_timestamp(last_arrival_time_)))
     epoch_.update_feed(now, feed_, environment_.get_host_clock(now), is_finished_, options_.input_queries);
   const PacketHeader header = epoch_.make_header(last_arrival_time_, input.is_keyframe, input.rtp_step);
+  // A fingerprint covers its payload, which is usually the last admitted one.
+  const uint64_t hash = fingerprint == input_fingerprint_ ? get_input_hash() : hash_payload(input.payload);
   // Without a key the packet's slot has passed. It keeps its sequence number, for the archives.
   const MediaKey* key = feed_.find_epoch(header.epoch)->find_key(header.timestamp);
   if (key != nullptr && last_arrival_time_ >= live_start_time_) {
     new_packets_.add_sealed(header, input.payload, *key);
-    if (!first_packet_) first_packet_ = {last_arrival_time_, hash_payload(input.payload)};
+    if (!first_packet_) first_packet_ = {last_arrival_time_, hash};
   }
   stamped_fingerprint_ = fingerprint;
   if (input.is_content)
-    checkpoint_ = {header.epoch,       header.sequence + 1, header.timestamp,
-                   last_arrival_time_, fingerprint,         hash_payload(input.payload)};
+    checkpoint_ = {header.epoch, header.sequence + 1, header.timestamp, last_arrival_time_, fingerprint, hash};
   link_packet(header.sequence, last_arrival_time_, input);
   if (options_.on_published) options_.on_published(now, header, input.payload);
   return header;
