@@ -19,6 +19,10 @@ class ForwardingFileSystem : public FileSystem {
   Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) override {
     return forward_call(&FileSystem::write, name, offset, bytes, durability);
   }
+  Result<> write_parts(const std::string& name, uint64_t offset, std::span<const Bytes> parts,
+                       Durability durability) override {
+    return forward_call(&FileSystem::write_parts, name, offset, parts, durability);
+  }
   Result<> sync(const std::string& name) override { return forward_call(&FileSystem::sync, name); }
   Result<> sync_directory() override { return forward_call(&FileSystem::sync_directory); }
   Result<> truncate(const std::string& name, uint64_t size) override {

@@ -39,6 +39,13 @@ class FileSystem {
   virtual Result<Buffer> read(const std::string& name, Extent extent) = 0;
   // Only appends. At offset 0, it creates the file.
   virtual Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) = 0;
+  // As one write of the concatenation of `parts`.
+  virtual Result<> write_parts(const std::string& name, uint64_t offset, std::span<const Bytes> parts,
+                               Durability durability) {
+    Buffer bytes;
+    for (const Bytes part : parts) bytes.insert(bytes.end(), part.begin(), part.end());
+    return write(name, offset, bytes, durability);
+  }
   virtual Result<> sync(const std::string& name) = 0;
   virtual Result<> sync_directory() = 0;
   virtual Result<> truncate(const std::string& name, uint64_t size) = 0;

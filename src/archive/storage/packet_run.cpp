@@ -9,7 +9,6 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kSizeOffset = 8;
-constexpr size_t kRecordHeaderBytes = 10;
 constexpr uint16_t kKeyframeBit = 0x8000;
 constexpr uint16_t kRtpStepUnit = 0x800;
 static_assert(kMaxPayloadBytes < kRtpStepUnit && (kMaxRtpStep + 1) * kRtpStepUnit == kKeyframeBit);

@@ -35,6 +35,9 @@ struct PacketRecord {
 
 class PacketRun {
  public:
+  // What a packet takes besides its payload.
+  static constexpr size_t kRecordHeaderBytes = 10;
+
   class Iterator {
    public:
     Iterator(const uint8_t* record, Sequence sequence) : record_(record), sequence_(sequence) {}
@@ -58,6 +61,7 @@ class PacketRun {
 
   SequenceRange get_range() const { return range_; }
   size_t get_byte_size() const { return records_.size(); }
+  Bytes get_bytes() const { return records_; }
   Iterator begin() const { return {records_.data(), range_.begin}; }
   Iterator end() const { return {records_.data() + records_.size(), range_.end}; }
 

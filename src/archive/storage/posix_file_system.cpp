@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <system_error>
 
 namespace feedrelay {
@@ -15,6 +18,7 @@ namespace fs = std::filesystem;
 
 // Bounds each thread's aligned buffer. Larger transfers take several calls.
 constexpr size_t kTransferBytes = size_t{4} << 20;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 class Descriptor {
  public:
@@ -32,11 +36,52 @@ class Descriptor {
   int value_;
 };
 
-uint8_t* get_aligned_buffer() {
-  thread_local const std::unique_ptr<void, decltype(&std::free)> buffer(
-      std::aligned_alloc(kSectorBytes, kTransferBytes), std::free);
-  FEEDRELAY_CHECK(buffer != nullptr);
+// Direct I/O pins each page of the buffer, and describes it to the device, so it gets huge pages.
+uint8_t* get_aligned_buffer(PageCache cache) {
+  thread_local std::unique_ptr<void, decltype(&std::free)> buffer(nullptr, std::free);
+  if (buffer == nullptr) {
+    buffer.reset(std::aligned_alloc(kHugePageBytes, kTransferBytes));
+    FEEDRELAY_CHECK(buffer != nullptr);
+    if (cache == PageCache::kBypass) ::madvise(buffer.get(), kTransferBytes, MADV_HUGEPAGE);
+  }
   return static_cast<uint8_t*>(buffer.get());
+}
+
+// This and write_aligned set errno if they return false.
+bool write_gathered(const Descriptor& file, uint64_t offset, std::span<const Bytes> parts) {
+  std::vector<iovec> vectors;
+  for (const Bytes part : parts) {
+    if (!part.empty()) vectors.push_back({const_cast<uint8_t*>(part.data()), part.size()});
+  }
+  for (std::span<iovec> rest = vectors; !rest.empty();) {
+    const ssize_t count = ::pwritev(file.get(), rest.data(), static_cast<int>(std::min<size_t>(rest.size(), IOV_MAX)),
+                                    static_cast<off_t>(offset));
+    if (count <= 0) return false;
+    auto size = static_cast<size_t>(count);
+    offset += size;
+    for (; !rest.empty() && size >= rest.front().iov_len; rest = rest.subspan(1)) size -= rest.front().iov_len;
+    if (size > 0) rest.front() = {static_cast<uint8_t*>(rest.front().iov_base) + size, rest.front().iov_len - size};
+  }
+  return true;
+}
+
+bool write_aligned(const Descriptor& file, uint64_t offset, std::span<const Bytes> parts) {
+  uint8_t* const buffer = get_aligned_buffer(PageCache::kBypass);
+  size_t size = 0;
+  const auto flush_buffer = [&] {
+    const Bytes bytes(buffer, std::exchange(size, 0));
+    return write_gathered(file, std::exchange(offset, offset + bytes.size()), {&bytes, 1});
+  };
+  for (Bytes part : parts) {
+    while (!part.empty()) {
+      const size_t count = std::min(part.size(), kTransferBytes - size);
+      std::memcpy(buffer + size, part.data(), count);
+      size += count;
+      part = part.subspan(count);
+      if (size == kTransferBytes && !flush_buffer()) return false;
+    }
+  }
+  return flush_buffer();
 }
 
 // A file system without O_DIRECT refuses the flag, and buffered I/O is as correct.
@@ -82,7 +127,7 @@ class PosixFileSystem final : public FileSystem {
     if (cache_ == PageCache::kBypass) bypass_page_cache(file);
     Buffer bytes;
     bytes.reserve(extent.size);
-    uint8_t* const buffer = get_aligned_buffer();
+    uint8_t* const buffer = get_aligned_buffer(cache_);
     while (bytes.size() < extent.size) {
       const uint64_t offset = extent.offset + bytes.size();
       const size_t skipped = offset % kSectorBytes;
@@ -96,20 +141,20 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> write(const std::string& name, uint64_t offset, Bytes bytes, Durability durability) override {
+    return write_parts(name, offset, {&bytes, 1}, durability);
+  }
+
+  Result<> write_parts(const std::string& name, uint64_t offset, std::span<const Bytes> parts,
+                       Durability durability) override {
+    size_t size = 0;
+    for (const Bytes part : parts) size += part.size();
     const Descriptor file(directory_, name, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
     if (!file) return make_file_error("open", path_ / name);
     const bool is_direct = cache_ == PageCache::kBypass && durability == Durability::kSynced &&
-                           offset % kSectorBytes == 0 && bytes.size() % kSectorBytes == 0;
+                           offset % kSectorBytes == 0 && size % kSectorBytes == 0;
     if (is_direct) bypass_page_cache(file);
-    while (!bytes.empty()) {
-      const size_t size = std::min(bytes.size(), kTransferBytes);
-      const bool needs_copy = is_direct && reinterpret_cast<uintptr_t>(bytes.data()) % kSectorBytes != 0;
-      const void* source = needs_copy ? std::memcpy(get_aligned_buffer(), bytes.data(), size) : bytes.data();
-      const ssize_t count = ::pwrite(file.get(), source, size, static_cast<off_t>(offset));
-      if (count <= 0) return make_file_error("write", path_ / name);
-      offset += static_cast<size_t>(count);
-      bytes = bytes.subspan(static_cast<size_t>(count));
-    }
+    if (!(is_direct ? write_aligned : write_gathered)(file, offset, parts))
+      return make_file_error("write", path_ / name);
     if (durability == Durability::kSynced && ::fdatasync(file.get()) != 0) return make_file_error("sync", path_ / name);
     return {};
   }

@@ -13,8 +13,10 @@ constexpr size_t kBodyChecksumOffset = 12;
 constexpr size_t kNumberDigits = 12;
 constexpr size_t kSaltDigits = 16;
 
-uint32_t compute_crc32c(Bytes bytes) {
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), 0xffffffff);
+// `prefix_crc` is the result for the bytes before `bytes`.
+uint32_t compute_crc32c(Bytes bytes, uint32_t prefix_crc = 0) {
+  if (bytes.empty()) return prefix_crc;
+  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~prefix_crc);
 }
 
 uint32_t compute_header_checksum(const uint8_t* header, FramePosition position) {
@@ -32,11 +34,11 @@ bool parse_digits(std::string_view digits, int base, uint64_t& value) {
 
 }  // namespace
 
-void seal_frame(MutableBytes frame, FramePosition position) {
+void seal_frame(MutableBytes frame, FramePosition position, Bytes suffix) {
   const Bytes body = frame.subspan(kFrameHeaderBytes);
   store_integer(frame.data(), kFrameMagic);
-  store_integer(&frame[kBodySizeOffset], static_cast<uint32_t>(body.size()));
-  store_integer(&frame[kBodyChecksumOffset], compute_crc32c(body));
+  store_integer(&frame[kBodySizeOffset], static_cast<uint32_t>(body.size() + suffix.size()));
+  store_integer(&frame[kBodyChecksumOffset], compute_crc32c(suffix, compute_crc32c(body)));
   store_integer(&frame[kHeaderChecksumOffset], compute_header_checksum(frame.data(), position));
 }
 
@@ -71,6 +73,13 @@ Result<std::optional<SegmentId>> parse_log_name(const std::string& name) {
     return make_error("segment {} does not have format version 1; use the version of feedrelay that wrote it", name);
   }
   return segment;
+}
+
+Buffer encode_block_prefix(const StoredBlock& block, FramePosition position) {
+  Buffer prefix(kFrameHeaderBytes);
+  MessageWriter{prefix}(block.stream, block.epoch_start, block.run.get_range(), block.run.get_byte_size());
+  seal_frame(prefix, position, block.run.get_bytes());
+  return prefix;
 }
 
 BlockSummary summarize_block(const StoredBlock& block, uint64_t offset, size_t frame_size) {

@@ -14,6 +14,8 @@ namespace feedrelay {
 // Frame header: magic (4), header checksum (4), body size (4), body checksum (4).
 inline constexpr size_t kFrameHeaderBytes = 16;
 inline constexpr uint32_t kFrameMagic = 0x31665246;  // "FRf1"
+// 100 ms at 40 Mbit/s. A fetch reads the whole blocks at its two ends, so larger ones would waste the disk's time.
+inline constexpr size_t kMaxWholeRunBytes = size_t{500} << 10;
 // A run that has to be split is cut into blocks of about this size.
 inline constexpr size_t kTargetBlockBytes = size_t{384} << 10;
 inline constexpr size_t kMaxBlockBytes = size_t{1} << 20;
@@ -25,8 +27,8 @@ struct FramePosition {
   uint64_t offset = 0;
 };
 
-// Fills in the header at the start of `frame`.
-void seal_frame(MutableBytes frame, FramePosition position);
+// Fills in the header at the start of `frame`, whose body continues with `suffix`.
+void seal_frame(MutableBytes frame, FramePosition position, Bytes suffix = {});
 // Of the frame whose intact header is at the start of `bytes`.
 std::optional<size_t> find_frame_body_size(Bytes bytes, FramePosition position);
 // Returns the body of the intact frame at the start of `bytes`.
@@ -72,6 +74,9 @@ struct StoredBlock {
     visit(stream, epoch_start, run);
   }
 };
+
+// The start of the frame of `block`, which block.run.get_bytes() completes.
+Buffer encode_block_prefix(const StoredBlock& block, FramePosition position);
 
 // The body of an index file is a vector of these.
 struct BlockSummary {

@@ -3,7 +3,7 @@
 namespace feedrelay {
 namespace {
 
-constexpr size_t kMaxBlockOverheadBytes = kFrameHeaderBytes + 64;
+constexpr std::array<uint8_t, kSectorBytes> kPadding{};
 constexpr const char* kProbeFileName = "write-probe.tmp";
 
 }  // namespace
@@ -37,39 +37,28 @@ Result<Commit> SegmentWriter::write_blocks(FileSystem& file_system, const std::v
     close_segment(file_system, Durability::kBuffered);
   }
   commit.segment = segment_;
-  const size_t base = reset_buffer(blocks);
+  std::vector<Buffer> prefixes;
+  prefixes.reserve(blocks.size());
+  std::vector<Bytes> parts;
+  uint64_t end = segment_size_;
   for (const StoredBlock& block : blocks) {
-    const size_t start = buffer_.size();
-    const uint64_t offset = segment_size_ + start - base;
-    append_frame(buffer_, block, {segment_.salt, offset});
-    commit.blocks.push_back(summarize_block(block, offset, buffer_.size() - start));
+    const Buffer& prefix = prefixes.emplace_back(encode_block_prefix(block, {segment_.salt, end}));
+    parts.insert(parts.end(), {prefix, block.run.get_bytes()});
+    commit.blocks.push_back(summarize_block(block, end, prefix.size() + block.run.get_byte_size()));
+    end += commit.blocks.back().size;
   }
   const bool is_synced = durability_ == Durability::kSynced;
-  if (is_synced) buffer_.resize(base + align_to_sector(buffer_.size() - base));
-  const Bytes bytes = Bytes(buffer_).subspan(base);
+  if (is_synced) end += parts.emplace_back(Bytes(kPadding).first(align_to_sector(end) - end)).size();
 
-  Result<> written = file_system.write(segment_.get_log_name(), segment_size_, bytes, durability_);
+  Result<> written = file_system.write_parts(segment_.get_log_name(), segment_size_, parts, durability_);
   if (written && is_synced && segment_size_ == 0) written = file_system.sync_directory();
   if (!written) {
     abandon_segment(file_system);
     return tl::unexpected(written.error());
   }
-  segment_size_ += bytes.size();
-  commit.segment_size = segment_size_;
+  commit.segment_size = segment_size_ = end;
   segment_blocks_.insert(segment_blocks_.end(), commit.blocks.begin(), commit.blocks.end());
   return commit;
-}
-
-// Makes room for `blocks`, and returns an offset whose address is aligned, so that direct I/O needs no further copy.
-size_t SegmentWriter::reset_buffer(const std::vector<StoredBlock>& blocks) {
-  size_t size = 2 * kSectorBytes;
-  for (const StoredBlock& block : blocks)
-    size += block.run.get_byte_size() + block.stream.feed.size() + kMaxBlockOverheadBytes;
-  buffer_.clear();
-  if (size > buffer_.capacity()) buffer_.reserve(2 * size);
-  const auto address = reinterpret_cast<uintptr_t>(buffer_.data());
-  buffer_.resize(align_to_sector(address) - address);
-  return buffer_.size();
 }
 
 void SegmentWriter::remove_segment(FileSystem& file_system, SegmentId segment) {

@@ -33,7 +33,6 @@ class SegmentWriter {
   void remove_segment(FileSystem& file_system, SegmentId segment);
 
  private:
-  size_t reset_buffer(const std::vector<StoredBlock>& blocks);
   void close_segment(FileSystem& file_system, Durability index_durability);
   void abandon_segment(FileSystem& file_system);
 
@@ -43,7 +42,6 @@ class SegmentWriter {
   SegmentId segment_;
   uint64_t segment_size_ = 0;
   std::vector<BlockSummary> segment_blocks_;
-  Buffer buffer_;
 };
 
 }  // namespace feedrelay

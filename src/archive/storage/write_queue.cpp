@@ -8,8 +8,6 @@
 namespace feedrelay {
 namespace {
 
-// 100 ms at 40 Mbit/s. A fetch reads the whole blocks at its two ends, so larger ones would waste the disk's time.
-constexpr size_t kMaxWholeRunBytes = size_t{500} << 10;
 // Background writes extend a commit to this duration, for which unsaved packets then wait twice.
 constexpr Duration kTargetWriteTime = 300ms;
 // So that background writes progress on a disk whose every sync takes longer than that.

@@ -28,6 +28,19 @@ TEST_P(PosixFileSystemTest, ReadsAnyExtentOfAlignedAndUnalignedWrites) {
   EXPECT_TRUE(file_system_->read("file", {bytes.size() + 1, 10}).value().empty());
 }
 
+TEST_P(PosixFileSystemTest, WritesThousandsOfPartsAsTheirConcatenation) {
+  Random random(2);
+  Buffer bytes(size_t{9} << 20);
+  for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random.draw_bits());
+  std::vector<Bytes> parts(1);
+  for (Bytes rest = bytes; !rest.empty(); rest = rest.subspan(parts.back().size()))
+    parts.push_back(rest.first(std::min<size_t>(rest.size(), random.draw_index(6000))));
+  ASSERT_TRUE(file_system_->write_parts("file", 0, parts, Durability::kSynced));
+  ASSERT_TRUE(file_system_->write_parts("file", bytes.size(), parts, Durability::kBuffered));
+  EXPECT_EQ(file_system_->read("file", {0, bytes.size()}).value(), bytes);
+  EXPECT_EQ(file_system_->read("file", {bytes.size(), 2 * bytes.size()}).value(), bytes);
+}
+
 TEST_P(PosixFileSystemTest, TruncatesPunchesRenamesAndRemoves) {
   ASSERT_TRUE(file_system_->write("old", 0, Buffer(4 * kSectorBytes, 7), Durability::kBuffered));
   ASSERT_TRUE(file_system_->truncate("old", 3 * kSectorBytes));
