@@ -134,12 +134,17 @@ class CheckingTap final : public FeedTap {
  public:
   CheckingTap(SequenceRange range, Duration wall_offset) : range_(range), wall_offset_(wall_offset) {}
 
-  void on_packet(Instant now, const std::string& /*feed*/, const PacketHeader& header, Bytes payload) override {
+  void on_packets(Instant now, const std::string& /*feed*/, std::span<const Packet* const> packets,
+                  const MediaKey& key) override {
     thread_local const size_t index = thread_count_++;
-    const Duration lateness = now.time_since_epoch() + wall_offset_ - header.timestamp.time_since_epoch();
-    if (range_.contains(header.sequence) && lateness <= kMaxLateness &&
-        std::ranges::equal(payload, create_payload(header.sequence)))
-      ++counters_.at(index).value;
+    std::array<uint8_t, kMaxPayloadBytes> buffer;
+    for (const Packet* packet : packets) {
+      const PacketHeader& header = packet->get_header();
+      const Duration lateness = now.time_since_epoch() + wall_offset_ - header.timestamp.time_since_epoch();
+      if (range_.contains(header.sequence) && lateness <= kMaxLateness &&
+          std::ranges::equal(packet->decrypt(key, buffer), create_payload(header.sequence)))
+        ++counters_.at(index).value;
+    }
   }
   void on_epoch_start(const std::string& /*feed*/, EpochId /*epoch*/, Sequence /*first_sequence*/) override {}
   void on_cut(const std::string& /*feed*/, EpochId /*epoch*/, const EpochCut& /*cut*/) override {}

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "tests/support/test_tap.h"
+
 namespace feedrelay {
 
 void ReplayRecord::on_listing(Instant /*now*/, const Listing& new_listing) { listing = new_listing; }
@@ -144,7 +146,7 @@ void TestCluster::publish_packet() {
   for (ArchiveHost& host : archives) {
     const bool is_reachable = host.has_live_path && !host.is_cut_off && !is_publisher_cut_off;
     if (!host.is_recording || !is_reachable || random.draw_fraction() < live_loss_fraction) continue;
-    host.archive->get_tap().on_packet(network.get_time(), kFeed, header, record.payload);
+    send_to_tap(host.archive->get_tap(), kFeed, header, record.payload);
   }
 }
 

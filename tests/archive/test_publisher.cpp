@@ -1,5 +1,7 @@
 #include "tests/archive/test_publisher.h"
 
+#include "tests/support/test_tap.h"
+
 namespace feedrelay {
 namespace {
 
@@ -86,7 +88,7 @@ void TestPublisher::publish(PayloadId id, Duration age, uint8_t rtp_step) {
   for (const TestCluster::ArchiveHost& host : cluster_.archives) {
     if (!has_live_path || !host.is_recording) continue;
     FeedTap& tap = host.archive->get_tap();
-    tap.on_packet(cluster_.network.get_time(), TestCluster::kFeed, header, payload);
+    send_to_tap(tap, TestCluster::kFeed, header, payload);
     tap.on_epoch_start(TestCluster::kFeed, epoch, 0);
     if (cut_) tap.on_cut(TestCluster::kFeed, epoch, *cut_);
   }

@@ -9,6 +9,7 @@
 #include "core/security/revocation_list.h"
 #include "tests/support/tampering_proxy.h"
 #include "tests/support/test_recording.h"
+#include "tests/support/test_tap.h"
 
 namespace feedrelay {
 namespace {
@@ -60,7 +61,7 @@ void run_network(FuzzedDataProvider& input) {
   network.run_for(100ms);
   for (const EpochId epoch : {EpochId{1}, EpochId{2}}) {
     for_each_packet(epoch, [&](const PacketHeader& header, Bytes payload) {
-      archive.get_tap().on_packet(network.get_time(), "feed", header, payload);
+      send_to_tap(archive.get_tap(), "feed", header, payload);
     });
   }
   network.run_for(500ms);

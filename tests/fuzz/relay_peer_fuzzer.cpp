@@ -29,7 +29,7 @@ std::vector<Credentials> issue_all_credentials() {
 }
 
 struct DiscardingTap final : FeedTap {
-  void on_packet(Instant, const std::string&, const PacketHeader&, Bytes) override {}
+  void on_packets(Instant, const std::string&, std::span<const Packet* const>, const MediaKey&) override {}
   void on_cut(const std::string&, EpochId, const EpochCut&) override {}
   void on_epoch_start(const std::string&, EpochId, Sequence) override {}
 };

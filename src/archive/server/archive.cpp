@@ -1,11 +1,10 @@
-#include "archive/server/archive.h"
-
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <list>
 
 #include "archive/protocol/alarm_set.h"
+#include "archive/server/archive.h"
 #include "archive/server/archive_session.h"
 #include "archive/server/live_recorder.h"
 #include "archive/server/scrubber.h"
@@ -130,11 +129,11 @@ class Archive::State {
 
   void store_live_packets(Instant now) {
     const int max_wait_count = replicas_->count_working_peers() >= 2 ? kHoleWaitCount : kShortHoleWaitCount;
-    for (auto& [stream, run, cut, epoch_start] : recorder.take_runs(max_wait_count)) {
+    for (auto& [stream, run, last_timestamp, cut, epoch_start] : recorder.take_runs(max_wait_count)) {
       const uint64_t packet_count = run.get_range().get_size();
       const size_t byte_count = run.get_byte_size();
-      const bool is_stored =
-          store.admits_stream(stream) && store.store_live_packets(stream, std::move(run), cut, epoch_start);
+      const bool is_stored = store.admits_stream(stream) &&
+                             store.store_live_packets(stream, std::move(run), last_timestamp, cut, epoch_start);
       (is_stored ? live_count_ : dropped_live_count_) += packet_count;
       if (is_stored) ledger_.quotas.charge_bytes(now, stream.feed, byte_count);
     }

@@ -192,15 +192,13 @@ bool ArchiveStore::store_packets(const StreamKey& stream, PacketRun run, Duratio
 }
 
 // The live path carries only what an ingest has accepted.
-bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut,
-                                      std::optional<Sequence> epoch_start) {
+bool ArchiveStore::store_live_packets(const StreamKey& stream, PacketRun run, WallTime last_timestamp,
+                                      const std::optional<EpochCut>& cut, std::optional<Sequence> epoch_start) {
   WallTime first = (*run.begin()).timestamp;
-  WallTime last = first;
-  for (const PacketRecord record : run) last = record.timestamp;
   const WallTime previous_end = AirTime::to_time(get_knowledge(stream).air_time.get_ranges().get_bounds().end);
   if (first - previous_end < kMaxAirTimePause) first = std::min(first, previous_end);
   StreamKnowledge knowledge;
-  knowledge.air_time.add(first, last);
+  knowledge.air_time.add(first, last_timestamp);
   knowledge.air_time.set_cut(cut);
   if (epoch_start) knowledge.marks = {.first_sequence = epoch_start};
   merge_knowledge(stream, std::move(knowledge));

@@ -30,8 +30,8 @@ class ArchiveStore {
   // Returns false if the log is not accepting packets. `age` is that of SegmentLog::append.
   bool store_packets(const StreamKey& stream, PacketRun run, Duration age = {});
   // Also records that the packets have aired. `run` is not empty.
-  bool store_live_packets(const StreamKey& stream, PacketRun run, const std::optional<EpochCut>& cut = {},
-                          std::optional<Sequence> epoch_start = {});
+  bool store_live_packets(const StreamKey& stream, PacketRun run, WallTime last_timestamp,
+                          const std::optional<EpochCut>& cut, std::optional<Sequence> epoch_start);
   // `knowledge.deleted` is a peer's claim without a signature, and deletes nothing.
   void merge_knowledge(const StreamKey& stream, StreamKnowledge knowledge);
   void merge_standby_run(const FeedStandbyRun& run);

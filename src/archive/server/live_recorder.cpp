@@ -1,35 +1,34 @@
 #include "archive/server/live_recorder.h"
 
+#include <algorithm>
+
+#include "archive/storage/segment_format.h"
+#include "core/base/prefetch.h"
+
 namespace feedrelay {
 namespace {
 
 constexpr int kMaxIdleCount = 15;
 constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
-constexpr size_t kMaxReservedBytes = size_t{640} << 10;
+constexpr size_t kPrefetchDistance = 2;
 
 }  // namespace
 
-void LiveRecorder::on_packet(Instant /*now*/, const std::string& feed, const PacketHeader& header, Bytes payload) {
+void LiveRecorder::on_packets(Instant /*now*/, const std::string& feed, std::span<const Packet* const> packets,
+                              const MediaKey& key) {
+  Batch batch{.key = key, .wire_bytes = sum_wire_sizes(packets)};
+  batch.packets.add_packets(packets);
+  Sequence first_sequence = kEndOfSequences;
+  for (const Packet* packet : packets) first_sequence = std::min(first_sequence, packet->get_header().sequence);
   const std::lock_guard lock(mutex_);
   if (buffered_bytes_ > kMaxBufferedBytes) {
-    ++dropped_count_;
+    dropped_count_ += packets.size();
     return;
   }
-  Stream& stream = feeds_[feed][header.epoch];
-  stream.first_sequence = std::min(stream.first_sequence, header.sequence);
-  std::map<Sequence, Piece>& pieces = stream.pieces;
-  const auto next = pieces.upper_bound(header.sequence);
-  PacketRun* run = next == pieces.begin() ? nullptr : &std::prev(next)->second.run;
-  if (run != nullptr && run->get_range().contains(header.sequence)) return;
-  if (run == nullptr || run->get_range().end != header.sequence) {
-    run = &pieces[header.sequence].run;
-    // Growing a buffer copies it. The first piece is likely to become a whole block.
-    const size_t expected_bytes = pieces.size() == 1 ? stream.taken_bytes * 5 / 4 : stream.taken_bytes / 4;
-    if (next == pieces.end()) run->reserve_bytes(std::min(expected_bytes, kMaxReservedBytes));
-  }
-  buffered_bytes_ -= run->get_byte_size();
-  run->append(PacketRecord::from_header(header, payload));
-  buffered_bytes_ += run->get_byte_size();
+  buffered_bytes_ += batch.wire_bytes;
+  Stream& stream = feeds_[feed][packets.front()->get_header().epoch];
+  stream.first_sequence = std::min(stream.first_sequence, first_sequence);
+  stream.new_batches.push_back(std::move(batch));
 }
 
 void LiveRecorder::on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) {
@@ -44,27 +43,78 @@ void LiveRecorder::on_cut(const std::string& feed, EpochId epoch, const EpochCut
 }
 
 std::vector<LiveRecorder::StreamRun> LiveRecorder::take_runs(int max_wait_count) {
-  std::vector<StreamRun> runs;
-  const std::lock_guard lock(mutex_);
+  std::vector<std::pair<StreamRun, Stream*>> streams;
+  std::unique_lock lock(mutex_);
   for (auto& [feed, epochs] : feeds_) {
     for (auto& [epoch, stream] : epochs) {
-      stream.idle_count = stream.pieces.empty() ? stream.idle_count + 1 : 0;
-      Sequence overdue_end = 0;
-      const size_t previous_bytes = buffered_bytes_;
-      for (auto& [sequence, piece] : stream.pieces) {
-        if (++piece.wait_count > max_wait_count) overdue_end = sequence;
-      }
-      while (!stream.pieces.empty() && stream.pieces.begin()->first <= std::max(stream.next_sequence, overdue_end)) {
-        PacketRun run = std::move(stream.pieces.extract(stream.pieces.begin()).mapped().run);
-        stream.next_sequence = std::max(stream.next_sequence, run.get_range().end);
-        buffered_bytes_ -= run.get_byte_size();
-        runs.push_back({{feed, epoch}, std::move(run), stream.cut, stream.epoch_start});
-      }
-      if (buffered_bytes_ < previous_bytes) stream.taken_bytes = previous_bytes - buffered_bytes_;
+      stream.idle_count = stream.entries.empty() && stream.new_batches.empty() ? stream.idle_count + 1 : 0;
+      if (stream.idle_count > 0) continue;
+      std::ranges::move(stream.new_batches, std::back_inserter(stream.batches));
+      stream.new_batches.clear();
+      streams.emplace_back(StreamRun{.stream = {feed, epoch}, .cut = stream.cut, .epoch_start = stream.epoch_start},
+                           &stream);
     }
     std::erase_if(epochs, [](const auto& entry) { return entry.second.idle_count > kMaxIdleCount; });
   }
+  lock.unlock();
+
+  std::vector<StreamRun> runs;
+  size_t released_bytes = 0;
+  for (const auto& [description, stream] : streams) {
+    const size_t count = count_ready_entries(*stream, max_wait_count);
+    append_runs(description, std::span(stream->entries).first(count), runs);
+    stream->entries.erase(stream->entries.begin(), stream->entries.begin() + static_cast<ptrdiff_t>(count));
+    for (std::deque<Batch>& batches = stream->batches;
+         !batches.empty() && (stream->entries.empty() || batches.front().wait_count > max_wait_count);
+         batches.pop_front())
+      released_bytes += batches.front().wire_bytes;
+  }
+  lock.lock();
+  buffered_bytes_ -= released_bytes;
   return runs;
+}
+
+// Adds the entries of the new batches. The result includes all those of batches that have waited for too long.
+size_t LiveRecorder::count_ready_entries(Stream& stream, int max_wait_count) {
+  std::vector<Entry>& entries = stream.entries;
+  for (Batch& batch : stream.batches) {
+    if (++batch.wait_count > 1) continue;
+    for (const Packet* packet : batch.packets.get_packets())
+      entries.push_back({packet->get_header().sequence, packet, &batch});
+  }
+  // The first copy of a packet is kept. A merge sort is also fast on the few ascending runs that arrive.
+  std::ranges::stable_sort(entries, {}, &Entry::sequence);
+  const auto is_copy = [](const Entry& first, const Entry& second) { return first.sequence == second.sequence; };
+  entries.erase(std::unique(entries.begin(), entries.end(), is_copy), entries.end());
+  size_t count = entries.size();
+  while (count > 0 && entries[count - 1].batch->wait_count <= max_wait_count) --count;
+  if (count > 0) stream.next_sequence = std::max(stream.next_sequence, entries[count - 1].sequence + 1);
+  for (; count < entries.size() && entries[count].sequence <= stream.next_sequence; ++count)
+    stream.next_sequence = std::max(stream.next_sequence, entries[count].sequence + 1);
+  return count;
+}
+
+void LiveRecorder::append_runs(const StreamRun& description, std::span<const Entry> entries,
+                               std::vector<StreamRun>& runs) {
+  std::array<uint8_t, kMaxPayloadBytes> payload;
+  for (size_t begin = 0, end = 0; begin < entries.size(); begin = end) {
+    size_t byte_count = 0;
+    for (; end < entries.size() && entries[end].sequence == entries[begin].sequence + (end - begin); ++end) {
+      const size_t size = PacketRun::kRecordHeaderBytes + entries[end].packet->get_payload_size();
+      if (byte_count + size > kMaxWholeRunBytes) break;
+      byte_count += size;
+    }
+    StreamRun& result = runs.emplace_back(description);
+    result.last_timestamp = entries[end - 1].packet->get_header().timestamp;
+    result.run.reserve_bytes(byte_count);
+    for (size_t index = begin; index < end; ++index) {
+      const Bytes next_body = entries[std::min(index + kPrefetchDistance, entries.size() - 1)].packet->get_body();
+      prefetch_bytes(next_body.data(), next_body.size());
+      const Packet& packet = *entries[index].packet;
+      result.run.append(
+          PacketRecord::from_header(packet.get_header(), packet.decrypt(entries[index].batch->key, payload)));
+    }
+  }
 }
 
 bool LiveRecorder::is_receiving(const StreamKey& stream) const {

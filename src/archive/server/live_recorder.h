@@ -1,16 +1,19 @@
 // Collects the packets of the live path into runs, so that repaired holes do not fragment the log.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <mutex>
 #include <vector>
 
 #include "archive/storage/packet_run.h"
+#include "core/wire/media_key.h"
 #include "roles/relay/relay.h"
 
 namespace feedrelay {
 
-// Thread-safe. The lock is held only to append a packet and to move runs out.
+// It retains the relay's encrypted packets, and decrypts each into its final position once their order is known.
+// Thread-safe, except that only one thread may call take_runs.
 class LiveRecorder final : public FeedTap {
  public:
   // How often to call take_runs. It is also the interval of group commits.
@@ -18,12 +21,14 @@ class LiveRecorder final : public FeedTap {
 
   struct StreamRun {
     StreamKey stream;
-    PacketRun run;
+    PacketRun run;  // Of at most kMaxWholeRunBytes.
+    WallTime last_timestamp;
     std::optional<EpochCut> cut;
     std::optional<Sequence> epoch_start;
   };
 
-  void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) override;
+  void on_packets(Instant now, const std::string& feed, std::span<const Packet* const> packets,
+                  const MediaKey& key) override;
   void on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) override;
   void on_cut(const std::string& feed, EpochId epoch, const EpochCut& cut) override;
   // Returns the runs that follow the earlier ones without a hole, or that `max_wait_count` earlier calls have held back
@@ -36,19 +41,32 @@ class LiveRecorder final : public FeedTap {
   uint64_t get_dropped_count() const;
 
  private:
-  struct Piece {
-    PacketRun run;
+  struct Batch {
+    PacketList packets;
+    MediaKey key;
+    size_t wire_bytes = 0;
     int wait_count = 0;  // Calls of take_runs.
   };
+  struct Entry {
+    Sequence sequence = 0;
+    const Packet* packet = nullptr;
+    const Batch* batch = nullptr;
+  };
   struct Stream {
-    std::map<Sequence, Piece> pieces;  // By first sequence number.
+    // These are guarded by `mutex_`.
+    std::vector<Batch> new_batches;
     std::optional<EpochCut> cut;
     std::optional<Sequence> epoch_start;
     Sequence first_sequence = kEndOfSequences;
+    // Only take_runs uses these.
+    std::deque<Batch> batches;   // The oldest first.
+    std::vector<Entry> entries;  // The packets of `batches` that were not taken, by sequence number.
     Sequence next_sequence = 0;
     int idle_count = 0;
-    size_t taken_bytes = 0;  // By the last take_runs.
   };
+
+  static size_t count_ready_entries(Stream& stream, int max_wait_count);
+  static void append_runs(const StreamRun& description, std::span<const Entry> entries, std::vector<StreamRun>& runs);
 
   mutable std::mutex mutex_;
   std::map<std::string, std::map<EpochId, Stream>> feeds_;

@@ -221,12 +221,17 @@ void FeedTable::forward_arrivals(Instant now) {
 }
 
 void FeedTable::send_to_tap(Instant now, const Feed& feed) {
-  std::array<uint8_t, kMaxPayloadBytes> payload;
-  for (const Packet* packet : feed.arrivals.get_packets()) {
-    const PacketHeader& header = packet->get_header();
+  const auto get_key_id = [](const Packet* packet) {
+    return std::pair(packet->get_header().epoch, get_key_generation(packet->get_header().timestamp));
+  };
+  const std::span<const Packet* const> packets = feed.arrivals.get_packets();
+  for (auto begin = packets.begin(), end = begin; begin != packets.end(); begin = end) {
+    end = std::find_if(begin, packets.end(),
+                       [&, id = get_key_id(*begin)](const Packet* packet) { return get_key_id(packet) != id; });
+    const PacketHeader& header = (*begin)->get_header();
     const Epoch* epoch = feed.find_epoch(header.epoch);
     const MediaKey* key = epoch != nullptr ? epoch->find_key(header.timestamp) : nullptr;
-    if (key != nullptr) tap_->on_packet(now, feed.get_name(), header, packet->decrypt(*key, payload));
+    if (key != nullptr) tap_->on_packets(now, feed.get_name(), {begin, end}, *key);
   }
   for (const auto& epoch : feed.get_epochs()) {
     tap_->on_epoch_start(feed.get_name(), epoch->get_id(), epoch->get_info().first_sequence);

@@ -20,8 +20,10 @@ namespace feedrelay {
 class FeedTap {
  public:
   virtual ~FeedTap() = default;
-  // Packets come in arrival order. Those that miss their slots never come.
-  virtual void on_packet(Instant now, const std::string& feed, const PacketHeader& header, Bytes payload) = 0;
+  // Packets come in arrival order. Those that miss their slots never come. `packets` is not empty, and has one epoch
+  // and one `key`.
+  virtual void on_packets(Instant now, const std::string& feed, std::span<const Packet* const> packets,
+                          const MediaKey& key) = 0;
   // Repeated with the packets of each epoch.
   virtual void on_epoch_start(const std::string& feed, EpochId epoch, Sequence first_sequence) = 0;
   // Repeated with the packets of a standby's epoch.

@@ -1,5 +1,6 @@
 // Replay of a feed whose publishers ran at the same time.
 #include "tests/archive/test_cluster.h"
+#include "tests/support/test_tap.h"
 
 namespace feedrelay {
 namespace {
@@ -63,7 +64,7 @@ class SupersededTest : public testing::Test {
       if (saver != nullptr) saver->add_packet(cluster_.network.get_time(), header, record.payload);
       for (const TestCluster::ArchiveHost& host : cluster_.archives) {
         if (cut) host.archive->get_tap().on_cut(TestCluster::kFeed, epoch, *cut);
-        host.archive->get_tap().on_packet(cluster_.network.get_time(), TestCluster::kFeed, header, record.payload);
+        send_to_tap(host.archive->get_tap(), TestCluster::kFeed, header, record.payload);
       }
       cluster_.run_for(kRecordingPacketInterval);
     }

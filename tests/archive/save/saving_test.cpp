@@ -3,6 +3,7 @@
 #include "archive/save/backlog_limiter.h"
 #include "archive/save/epoch_bounds.h"
 #include "tests/archive/test_cluster.h"
+#include "tests/support/test_tap.h"
 
 namespace feedrelay {
 namespace {
@@ -129,7 +130,7 @@ TEST(Saving, FillsManyShortHolesOfAFastFeedWithinFiveSeconds) {
     cluster.saver->add_packet(now, header, payload);
     if (cluster.random.draw_fraction() < 0.4) {
       for (const auto& host : cluster.archives)
-        host.archive->get_tap().on_packet(now, TestCluster::kFeed, header, payload);
+        send_to_tap(host.archive->get_tap(), TestCluster::kFeed, header, payload);
     }
     if (sequence % kPacketsPerStep != 0) continue;
     cluster.run_for(10ms);

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "archive/storage/segment_format.h"
 #include "tests/support/test_recording.h"
+#include "tests/support/test_tap.h"
 
 namespace feedrelay {
 namespace {
@@ -12,13 +14,15 @@ class LiveRecorderTest : public testing::Test {
   void add_packets(SequenceRange range) {
     const PacketRun run = make_recorded_run(kEpoch, range);
     for (const PacketRecord record : run)
-      recorder_.on_packet({}, "feed", {kEpoch, record.sequence, record.timestamp, record.is_keyframe}, record.payload);
+      send_to_tap(recorder_, "feed", {kEpoch, record.sequence, record.timestamp, record.is_keyframe}, record.payload);
   }
 
   RangeSet take_packets() {
     RangeSet taken;
     for (const LiveRecorder::StreamRun& each : recorder_.take_runs(3)) {
       EXPECT_GE(each.run.get_range().begin, taken.get_bounds().end);
+      EXPECT_LE(each.run.get_byte_size(), kMaxWholeRunBytes);
+      EXPECT_EQ(each.last_timestamp, get_recorded_timestamp(each.run.get_range().end - 1));
       taken.add(each.run.get_range());
       for (const PacketRecord record : each.run) EXPECT_TRUE(is_recorded_packet_intact(kEpoch, record));
     }
@@ -43,6 +47,25 @@ TEST_F(LiveRecorderTest, SkipsAHoleAfterAWhileAndStillTakesItsLateRepair) {
   EXPECT_EQ(take_packets(), (RangeSet{{2, 10}}));
   add_packets({1, 2});
   EXPECT_EQ(take_packets(), (RangeSet{{1, 2}}));
+}
+
+TEST_F(LiveRecorderTest, OrdersABurstAndSplitsItIntoBlocks) {
+  add_packets({0, 1});
+  add_packets({1500, 3000});
+  add_packets({1, 2000});
+  EXPECT_EQ(take_packets(), (RangeSet{{0, 3000}}));
+  EXPECT_TRUE(take_packets().is_empty());
+}
+
+TEST_F(LiveRecorderTest, CountsTheWaitBehindEachHoleSeparately) {
+  add_packets({5, 10});
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(take_packets().is_empty());
+  add_packets({10, 15});
+  add_packets({20, 30});
+  EXPECT_TRUE(take_packets().is_empty());
+  EXPECT_EQ(take_packets(), (RangeSet{{5, 15}}));
+  EXPECT_TRUE(take_packets().is_empty());
+  EXPECT_EQ(take_packets(), (RangeSet{{20, 30}}));
 }
 
 }  // namespace
