@@ -12,6 +12,11 @@
 namespace feedrelay {
 namespace {
 
+// Each iteration visits every session, and each publisher sends dozens of messages a second. Only the congestion
+// control of a transfer needs prompt acknowledgements and timers.
+constexpr Duration kTransferBatchingInterval = 3ms;
+constexpr Duration kSavingBatchingInterval = 15ms;
+
 void write_archive_status(const ArchiveStatus& status, StatusReport& report) {
   const StatusSection section = report.get_root().add_section("archive");
   section.add_flag("caught_up", "Whether the archive has compared with its peers, and lacks no packet of its feeds.",
@@ -93,9 +98,13 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
   tap = &archive.get_tap();
 
   EventLoop loop;
-  // Each iteration visits every session, and each publisher sends dozens of messages a second.
-  loop.set_batching_interval(3ms);
   const HostedNode hosted(loop, **network, archive);
+  const Poller batching_poller(loop, [&](Instant now) {
+    const bool is_transferring = archive.is_transferring(now);
+    loop.set_batching_interval(is_transferring ? kTransferBatchingInterval : kSavingBatchingInterval,
+                               [=] { return is_transferring ? 0ms : kSavingBatchingInterval; });
+    return kNever;
+  });
   const Sampler<ArchiveStatus> sampler(loop, [&](Instant now) {
     if (archive.get_open_error()) host.stop();
     return archive.get_status(now);

@@ -1,10 +1,11 @@
+#include "archive/server/archive.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <list>
 
 #include "archive/protocol/alarm_set.h"
-#include "archive/server/archive.h"
 #include "archive/server/archive_session.h"
 #include "archive/server/live_recorder.h"
 #include "archive/server/scrubber.h"
@@ -26,6 +27,8 @@ constexpr int kShortHoleWaitCount = 1;
 constexpr Duration kThirdCopyDelay = 1500ms;
 // Longer than a publisher's first offers take, which can prove that its packets are later than a deletion.
 constexpr Duration kWithheldAlarmDelay = 3s;
+// Longer than the replies that a channel has queued usually take to leave.
+constexpr Duration kTransferHoldTime = 5s;
 
 bool is_trial_network(const NetworkConfig& config) {
   return std::ranges::all_of(config.nodes, [](const NodeConfig& node) {
@@ -80,8 +83,12 @@ class Archive::State {
     sessions_.remove_if([](ArchiveSession& session) { return session.get_channel().get_close_reason().has_value(); });
     deadline = std::min({deadline, replicas_->poll(now), scrubber_.poll(now), store.poll(now), endpoint.poll(now)});
     announce_recorded_feeds(now);
+    const uint64_t count = context_->served_packet_count + ledger_.fetched_packet_count;
+    if (std::exchange(transferred_count_, count) != count || !ledger_.requested.empty()) transfer_time_ = now;
     return deadline;
   }
+
+  bool is_transferring(Instant now) const { return now < transfer_time_ + kTransferHoldTime; }
 
   ArchiveStatus get_status() const {
     if (!replicas_) return {.alarms = alarms_.get_alarms()};
@@ -269,6 +276,8 @@ class Archive::State {
   Instant collect_time_ = kLongAgo;
   uint64_t placement_version_ = 0;
   std::optional<std::vector<std::string>> recorded_feeds_;
+  uint64_t transferred_count_ = 0;
+  Instant transfer_time_ = kLongAgo;
   uint64_t live_count_ = 0;
   uint64_t dropped_live_count_ = 0;
   uint64_t damaged_count_ = 0;
@@ -300,6 +309,8 @@ void Archive::receive(Instant now, const Route& route, std::span<const Datagram>
 }
 
 Instant Archive::poll(Instant now) { return state_->poll(now); }
+
+bool Archive::is_transferring(Instant now) const { return state_->is_transferring(now); }
 
 ArchiveStatus Archive::get_status(Instant /*now*/) const { return state_->get_status(); }
 

@@ -43,6 +43,9 @@ class Archive final : public Node {
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   Instant poll(Instant now) override;
+  // True while it has recently served or fetched packets. Otherwise its input and timers tolerate a delay of tens of
+  // milliseconds.
+  bool is_transferring(Instant now) const;
   ArchiveStatus get_status(Instant now) const;
 
  private:
