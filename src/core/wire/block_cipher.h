@@ -15,7 +15,7 @@ struct CipherContextDeleter {
 };
 using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, CipherContextDeleter>;
 
-// The key schedule is allocated on first use, because most connections carry media in one direction or in neither.
+// OpenSSL's key schedule is allocated on first use, because most connections carry media in one direction or neither.
 class BlockCipher {
  public:
   explicit BlockCipher(const Block& key = {}) : key_(key) {}
