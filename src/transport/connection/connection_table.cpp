@@ -18,7 +18,9 @@ constexpr Duration kRetentionTime = 10s;
 }  // namespace
 
 ConnectionTable::ConnectionTable(Environment environment, Duration idle_timeout)
-    : environment_(std::move(environment)), idle_timeout_(idle_timeout) {}
+    : environment_(std::move(environment)),
+      idle_timeout_(idle_timeout),
+      revocations_(environment_.credentials.get_revocations()) {}
 
 ConnectionTable::~ConnectionTable() = default;
 
@@ -70,7 +72,7 @@ void ConnectionTable::advance_deadline(ConnectionId local_id, Instant deadline) 
 }
 
 void ConnectionTable::poll(Instant now) {
-  if (revocation_count_ != environment_.credentials.get_revocations().get_size()) wake_affected_connections(now);
+  if (revocation_count_ != revocations_.get_size()) wake_affected_connections(now);
   // Each connection either closes or moves its deadline past `now`.
   while (get_deadline() <= now) find_connection(deadlines_.begin()->second)->poll(now);
   removed_connections_.clear();
@@ -107,7 +109,7 @@ void ConnectionTable::wake_established_connections(Instant now) {
 
 // An import changes the list a hundred times, and concerns few of an edge's subscribers each time.
 void ConnectionTable::wake_affected_connections(Instant now) {
-  const RevocationList::Changes changes = environment_.credentials.get_revocations().get_changes(revocation_count_);
+  const RevocationList::Changes changes = revocations_.get_changes(revocation_count_);
   revocation_count_ = changes.size;
   if (changes.has_state_change) return wake_established_connections(now);
   for (const auto& [local_id, entry] : entries_) {
@@ -123,12 +125,11 @@ bool ConnectionTable::has_unsigned_revocation(const std::string& serial) const {
 
 bool ConnectionTable::is_revoked(const Identity& peer) const {
   return has_unsigned_revocation(peer.serial) || (peer.token && has_unsigned_revocation(peer.token->serial)) ||
-         environment_.credentials.get_revocations().is_denied(peer);
+         revocations_.is_denied(peer);
 }
 
 bool ConnectionTable::is_issuer_revoked(const Identity& issuer) const {
-  return is_revoked(issuer) ||
-         (issuer.name.empty() && environment_.credentials.get_revocations().may_deny_node(issuer.serial));
+  return is_revoked(issuer) || (issuer.name.empty() && revocations_.may_deny_node(issuer.serial));
 }
 
 tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant now, const Identity& peer) const {

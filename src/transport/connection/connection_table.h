@@ -92,7 +92,8 @@ class ConnectionTable {
   std::map<ConnectionId, Entry> retained_entries_;  // Until their deadlines.
   Instant retention_deadline_ = kNever;             // When to look for the next of those.
   std::vector<std::string> revoked_serials_;        // Sorted.
-  size_t revocation_count_ = 0;                     // Of the credentials' list, at the last poll.
+  const RevocationList& revocations_;               // Of the credentials. It spares each poll a cache miss.
+  size_t revocation_count_ = 0;                     // Of that list, at the last poll.
   std::optional<TokenKeys> token_keys_;             // Unset until it is needed, which it never is in a client.
   std::map<std::string, HeldTicket> tickets_;
 };
