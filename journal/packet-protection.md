@@ -27,6 +27,8 @@ that it has anyway; an observer can match packets across hops by their bytes, as
 an edge cannot rotate the key when it drops a subscriber, so revocation waits for the publisher's next rotation. Relays
 hold the keys in both options, so "end to end" describes the cost and not the trust.
 
+Between nodes, a [GMAC](relay-speed.md#gmac-between-nodes) has since replaced the hash.
+
 ## Review of the tag
 
 This is the author's own review, not an independent one. `tag = AES-128(k, first 16 bytes of SHA-256(body))`, with `k`

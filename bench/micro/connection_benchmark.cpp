@@ -211,7 +211,7 @@ void measure_idle_poll(benchmark::State& state) {
 }
 BENCHMARK(measure_idle_poll)->Iterations(10'000'000);
 
-// What every hop pays for a packet.
+// What an edge and a subscriber pay for a packet.
 void measure_packet_parse(benchmark::State& state) {
   const Batch batch;
   PacketList packets;
