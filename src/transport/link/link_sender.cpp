@@ -280,15 +280,7 @@ bool LinkSender::send_batch(Instant now, size_t max_packets) {
   // Appending the progress message to a batch saves a system call.
   const bool adds_progress = can_append_progress() && is_progress_due(now);
   if (can_afford_tag_lists(paths_.get_path(*path_index), time_left)) connection_.allow_tag_lists(now);
-  if (const auto copies = redundancy_.take_copies(now, *path_index, kMaxBurstPackets - batch.size); copies.empty()) {
-    send_packets(now, *path_index, batch.get_packets(), adds_progress);
-  } else {
-    std::vector<const Packet*> packets;
-    for (const PacketRef& copy : copies) packets.push_back(copy.get());
-    count_redundancy(packets);
-    packets.insert(packets.end(), batch.get_packets().begin(), batch.get_packets().end());
-    send_packets(now, *path_index, packets, adds_progress);
-  }
+  send_with_copies(now, batch, adds_progress);
   const auto bytes = static_cast<double>(batch.wire_bytes);
   pacing_bucket_.consume(bytes);
   cap_bucket_.consume(bytes);
@@ -337,6 +329,17 @@ void LinkSender::send_packets(Instant now, uint8_t path_index, std::span<const P
     message = encode_message(progress);
   }
   connection_.send_media(path_index, packets, message);
+}
+
+void LinkSender::send_with_copies(Instant now, const Batch& batch, bool adds_progress) {
+  const std::vector<PacketRef> copies = redundancy_.take_copies(now, batch.path_index, kMaxBurstPackets - batch.size);
+  if (copies.empty()) return send_packets(now, batch.path_index, batch.get_packets(), adds_progress);
+  std::vector<const Packet*> packets;
+  packets.reserve(copies.size() + batch.size);
+  for (const PacketRef& copy : copies) packets.push_back(copy.get());
+  count_redundancy(packets);
+  packets.insert(packets.end(), batch.get_packets().begin(), batch.get_packets().end());
+  send_packets(now, batch.path_index, packets, adds_progress);
 }
 
 void LinkSender::count_redundancy(std::span<const Packet* const> packets) {

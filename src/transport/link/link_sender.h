@@ -98,6 +98,7 @@ class LinkSender {
   bool can_afford_tag_lists(const Path& path, Duration time_left) const;
   void send_packets(Instant now, uint8_t path_index, std::span<const Packet* const> packets, bool adds_progress);
   bool can_append_progress() const;
+  void send_with_copies(Instant now, const Batch& batch, bool adds_progress);
   void count_redundancy(std::span<const Packet* const> packets);
   bool may_protect(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index) const;
   void protect_batch(Instant now, const SendStream& stream, const Batch& batch, uint8_t path_index);
