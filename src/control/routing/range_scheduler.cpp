@@ -26,6 +26,14 @@ const SourceRating* RangeScheduler::Review::find_rating(const FeedSource* source
 
 Duration RangeScheduler::get_timeout() const { return get_failure_timeout(get_delay()); }
 
+// Each queried gateway may search too, so a search of all regions would involve every link of the network. Link state
+// puts this node's region and the venue's first, and the third is a detour. The peer whose query a busy node passes on
+// tries a detour itself. A late feed has no time to rely on one detour.
+ptrdiff_t RangeScheduler::choose_search_region_count(bool is_live, Duration margin) const {
+  if (is_late_ && (share_.has_room || margin < get_delay() / 2)) return PTRDIFF_MAX;
+  return is_live || share_.has_room ? 3 : 2;
+}
+
 RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<const Candidate> candidates) const {
   const SourceRole assigned_role =
       now - assignment_time_ < get_delay() / 3 ? SourceRole::kStarting : SourceRole::kAssigned;
@@ -34,17 +42,22 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   // depends on the links alone: an upstream that is not queried has no offer, and would look better than those that
   // are.
   absl::InlinedVector<std::pair<uint64_t, bool>, 16> spares;  // The group, and whether the link is healthy.
-  const auto is_full = [&](uint64_t group, bool is_healthy) {
-    return std::ranges::count(spares, std::pair(group, is_healthy)) >= share_.search_width;
+  std::array<ptrdiff_t, 2> region_counts{};  // Of the gateways among them, by that health.
+  const auto is_full = [&](const Candidate& candidate, bool is_healthy) {
+    const ptrdiff_t count = std::ranges::count(spares, std::pair(candidate.group, is_healthy));
+    return count >= share_.search_width ||
+           (count == 0 && !candidate.is_ingest && region_counts[is_healthy] >= search_region_count_);
   };
   for (const Candidate& candidate : candidates) {
     const SourceRole role = is_assigned(candidate.source) ? assigned_role : SourceRole::kSpare;
-    if (role == SourceRole::kSpare && is_full(candidate.group, true)) continue;
+    if (role == SourceRole::kSpare && is_full(candidate, true)) continue;
     SourceRating rating = rate_source(now, candidate, feed_, role, policy_.own_key);
     if (!has_room()) rating.fetch_ms = Offer::kNoRoom;
     if (role == SourceRole::kSpare && !rating.state.is_down) {
       const bool is_healthy = rating.get_penalty_bound() < kSuspectPenalty;
-      if (is_full(candidate.group, is_healthy)) continue;
+      if (is_full(candidate, is_healthy)) continue;
+      if (!candidate.is_ingest && std::ranges::count(spares, std::pair(candidate.group, is_healthy)) == 0)
+        ++region_counts[is_healthy];
       spares.emplace_back(candidate.group, is_healthy);
     }
     ratings.push_back(rating);
@@ -228,6 +241,7 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   }
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();
+  search_region_count_ = choose_search_region_count(is_live, margin);
   Review review{now, margin, !is_live || margin < get_delay() * 3 / 4,
                 is_overloaded || suspension_ != Shortage::kNone || backoff_.is_paused(now) || follows_route(),
                 rate_candidates(now, candidates)};

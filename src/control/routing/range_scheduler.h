@@ -99,6 +99,7 @@ class RangeScheduler {
   }
   void record_resumption(Instant time);
   bool has_room() const { return share_.has_room && !is_source_busy_; }
+  ptrdiff_t choose_search_region_count(bool is_live, Duration margin) const;
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
   bool is_answer_overdue(const Review& review, const SourceRating& current) const;
   bool has_fault(const Review& review, const SourceRating& current) const;
@@ -145,6 +146,7 @@ class RangeScheduler {
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
   Instant search_end_ = kLongAgo;
   Share share_;
+  ptrdiff_t search_region_count_ = 0;
   SearchBackoff backoff_;
   SearchBackoff hedge_backoff_;
   Shortage shortage_ = Shortage::kNone;

@@ -132,6 +132,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // As in SourceState.
   int count_lossy_probes() const;
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_; }
+  bool is_changing_path(Instant now) const;
   void mark_heard(Instant now);
   InboundPath& record_arrival(Instant now, size_t path_index);
   size_t insert_packets(Instant now, Feed& feed, std::span<const Packet* const> packets);

@@ -224,7 +224,7 @@ bool Path::is_recently_lossy() const {
 }
 
 Duration Path::get_probe_timeout(const LinkLoad& load) const {
-  return load.interval * 7 / 2 + 30ms + std::min<Duration>(4 * transit_deviation_, load.slack / 16);
+  return get_path_timeout(load.interval) + std::min<Duration>(4 * transit_deviation_, load.slack / 16);
 }
 
 PathState Path::classify(Instant now, const LinkLoad& load) const {

@@ -65,6 +65,8 @@ class Path {
   DataRate get_capacity() const { return capacity_; }
   // The recent maximum of what has arrived.
   DataRate get_delivery_rate() const { return delivery_rate_; }
+  // On the peer's clock.
+  Instant get_report_send_time() const { return last_report_ ? last_report_->send_time : kLongAgo; }
   Instant get_last_media_time() const { return last_media_time_; }
   // The send time of the newest progress message that is known to have arrived.
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }

@@ -24,6 +24,8 @@ constexpr Duration kMinSpacedBatchDuration = 2 * kMinBurstDuration;
 constexpr size_t kMinBatchPackets = 3;
 constexpr Duration kLongestCongestedBatch = 20ms;
 constexpr int kImpairedTier = 2;
+// A path that has carried media this recently is probed often, and has a timeout of its own.
+constexpr Duration kMediaMemory = 500ms;
 
 int get_tier(PathState state) {
   switch (state) {
@@ -53,7 +55,7 @@ void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy
   const bool damps = policy.damps_paths && paths_.size() > 1;
   for (Path& path : paths_)
     path.update_state(now, load, damps ? std::optional(1 + random_.draw_fraction() / 4) : std::nullopt);
-  rank_paths(load);
+  rank_paths(now, load);
   assign_rates(load, policy.bonding);
   // A receiver that limits a path measures it better than this end does.
   for (const uint8_t index : ranking_)
@@ -66,7 +68,7 @@ void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy
   has_congested_last_mile_ = policy.is_last_hop && load.slack < kShortSlack && is_slow_to_catch_up_;
 }
 
-void PathSet::rank_paths(const LinkLoad& load) {
+void PathSet::rank_paths(Instant now, const LinkLoad& load) {
   const uint8_t previous_best = ranking_.front();
   ranking_.clear();
   for (size_t index = 0; index < paths_.size(); ++index) {
@@ -85,12 +87,18 @@ void PathSet::rank_paths(const LinkLoad& load) {
     if (path.has_round_trip() && get_tier(path.get_state()) < kImpairedTier)
       max_round_trip = std::min(max_round_trip, path.get_round_trip() + std::max(load.margin, kShortSlack) / 3);
   }
+  // An idle link is probed too rarely to notice a cut. Its peer requests a feed on all paths, so a path that has not
+  // brought that request must not get the feed's backlog.
+  const Instant report_time = std::ranges::max_element(paths_, {}, &Path::get_report_send_time)->get_report_send_time();
+  const auto is_unconfirmed = [&](const Path& path) {
+    return now - path.get_last_media_time() > kMediaMemory && report_time - path.get_report_send_time() > 2 * load.interval;
+  };
   // Loss costs its share of the bandwidth, and delay a share of the slack. The current path has a bonus against noise.
   const auto get_cost = [&](uint8_t index) {
     const Path& path = paths_[index];
     const double delay_cost = 0.25 * to_seconds(path.get_round_trip()) / std::max(to_seconds(load.slack), 0.01);
     const int tier = std::max(get_tier(path.get_state()), path.get_round_trip() > max_round_trip ? kImpairedTier : 0);
-    return std::tuple(tier, path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0), index);
+    return std::tuple(tier, is_unconfirmed(path), path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0), index);
   };
   std::sort(ranking_.begin(), ranking_.end(),
             [&](uint8_t left, uint8_t right) { return get_cost(left) < get_cost(right); });

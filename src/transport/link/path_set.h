@@ -81,7 +81,7 @@ class PathSet {
   ReportHorizon get_report_horizon(Instant now, size_t index, const LinkReport& report, const LinkLoad& load) const;
 
  private:
-  void rank_paths(const LinkLoad& load);
+  void rank_paths(Instant now, const LinkLoad& load);
   void assign_rates(const LinkLoad& load, BondingMode bonding);
   DataRate get_probing_rate(uint8_t index, const LinkLoad& load) const;
   DataRate get_rate_limit(uint8_t index) const;

@@ -53,6 +53,9 @@ constexpr Duration get_progress_interval(Duration slack, Duration round_trip, bo
   return std::clamp<Duration>(std::max(interval, minimum), 3ms, 80ms);
 }
 
+// A sender gives up a path without jitter once no progress message has been echoed for this long.
+constexpr Duration get_path_timeout(Duration progress_interval) { return progress_interval * 7 / 2 + 30ms; }
+
 // The longest interval that a link announces or asks for.
 inline constexpr Duration kMaxProgressInterval = 2s;
 

@@ -55,6 +55,22 @@ std::vector<LinkStatus> get_backbone_links(const Plan& plan, Simulation& simulat
   return links;
 }
 
+// The link of a slow feed is probed rarely, so its sender notices a cut only after the receiver's failure timeout.
+TEST(PathCaseTest, TheCutOfOnePathStartsNoSearch) {
+  const auto measure_overhead = [](const std::string& events) {
+    const Report report = SmallNetwork{.duration_s = 12,
+                                       .topology = "ingests_per_venue = 2, gateways_per_region = 4, edges_per_region = 2",
+                                       .feed = "bitrate_mbps = 1, gop_ms = 1000",
+                                       .paths = "{rtt_ms = 148}, {rtt_ms = 170}",
+                                       .events = events}
+                              .simulate();
+    expect_pass(report);
+    return report["backbone_overhead_by_second"][8].get<double>();
+  };
+  EXPECT_LT(measure_overhead(R"({at_s = 8, action = "cut", target = "path:0", duration_s = 3})"),
+            measure_overhead("") + 0.5);
+}
+
 TEST(PathCaseTest, ShowsNoLinkAsHealthyWhileNothingFlows) {
   const Plan plan =
       SmallNetwork{.events = R"({at_s = 5, action = "cut", target = "path:*", duration_s = 8, gaps_allowed = true})"}
