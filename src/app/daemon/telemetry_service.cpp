@@ -63,7 +63,7 @@ std::string TelemetryService::format_network_view() {
   nlohmann::json view = create_network_view(*config_, telemetry_.get_summaries(now), delivery);
   view["gateway"] = node_name_;
   view["unix_time"] = read_wall_clock().time_since_epoch() / 1s;
-  view["settled"] = telemetry_.is_settled(now);
+  view["settled"] = telemetry_.is_settled(now, delivery.unreachable_nodes);
   return format_json_text(view);
 }
 

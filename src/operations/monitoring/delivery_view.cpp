@@ -72,6 +72,7 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
 
   std::map<std::pair<Outcome, std::string>, Outage> outages;
   for (const auto& [series, record] : ledger.get_current_records()) {
+    if (record->event == EventKind::kNodeUnreachable) view.unreachable_nodes.insert(record->subject);
     const auto feed = feeds.find(record->subject);
     if (feed == feeds.end() || !regions.contains(record->region)) continue;
     if (record->is_feed_event()) view.feed_events[record->subject] = record->event;

@@ -48,6 +48,7 @@ struct DeliveryView {
   std::optional<Outage> indeterminate;  // The silent subscriptions that may have ended. They are in no count.
   std::map<std::string, WallTime> publisher_times;  // By feed: when a publisher was last heard, within a day.
   std::set<std::string> lost_standby_feeds;         // Off air, unless a standby that is not heard has input.
+  std::set<std::string> unreachable_nodes;          // As their own regions have recorded.
   std::set<std::string> unconfigured_feeds;         // The network has them, and this gateway's configuration does not.
   std::set<std::tuple<std::string, std::string, uint32_t>> srt_receivers;  // Connected: client, feed and receiver_id.
 };

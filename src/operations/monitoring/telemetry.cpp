@@ -173,10 +173,11 @@ NodeSummaries Telemetry::get_summaries(Instant now) const {
   return summaries;
 }
 
-bool Telemetry::is_settled(Instant now) const {
+bool Telemetry::is_settled(Instant now, const std::set<std::string>& unreachable_nodes) const {
   return now - first_request_time_ > kMaxSummaryAge - kRefreshInterval ||
          std::all_of(config_->nodes.begin(), config_->nodes.end(), [&](const NodeConfig& node) {
-           return node.name == node_name_ || has_reported_since(node.name, first_request_time_);
+           return node.name == node_name_ || unreachable_nodes.contains(node.name) ||
+                  has_reported_since(node.name, first_request_time_);
          });
 }
 

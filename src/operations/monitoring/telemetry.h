@@ -59,8 +59,9 @@ class Telemetry {
   // The summaries of the next seconds have their `versions`.
   void request_versions(Instant now);
   NodeSummaries get_summaries(Instant now) const;
-  // False while summaries may be missing only because requests began recently.
-  bool is_settled(Instant now) const;
+  // False while summaries may be missing only because requests began recently. It waits for none of
+  // `unreachable_nodes`.
+  bool is_settled(Instant now, const std::set<std::string>& unreachable_nodes = {}) const;
 
  private:
   struct StoredPart {
