@@ -42,7 +42,7 @@ RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<c
   // depends on the links alone: an upstream that is not queried has no offer, and would look better than those that
   // are.
   absl::InlinedVector<std::pair<uint64_t, bool>, 16> spares;  // The group, and whether the link is healthy.
-  std::array<ptrdiff_t, 2> region_counts{};  // Of the gateways among them, by that health.
+  std::array<ptrdiff_t, 2> region_counts{};                   // Of the gateways among them, by that health.
   const auto is_full = [&](const Candidate& candidate, bool is_healthy) {
     const ptrdiff_t count = std::ranges::count(spares, std::pair(candidate.group, is_healthy));
     return count >= share_.search_width ||

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/config/edge_activation.h"
+
 namespace feedrelay {
 namespace {
 
@@ -11,6 +13,16 @@ constexpr Duration kMaxInheritanceAge = kMaxCheckpointInterval + 15s;
 // For a handshake, a keyframe, and the report that closes the gap.
 constexpr Duration kEdgeRecoveryTime = 5s;
 
+void limit_durations(Heartbeat& heartbeat) {
+  heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  heartbeat.pause = std::clamp<Duration>(heartbeat.pause, 0s, kMaxDormantInterval);
+}
+
+// Between two heartbeats of one run, less the pause that the first has announced.
+Duration get_interval(const Heartbeat& previous, const Heartbeat& next) {
+  return next.run_age - previous.run_age - previous.pause;
+}
+
 }  // namespace
 
 std::string get_link_name(const std::string& edge, const std::string& gateway) {
@@ -19,10 +31,10 @@ std::string get_link_name(const std::string& edge, const std::string& gateway) {
 
 void EventRecorder::receive_heartbeat(Instant now, const NodeConfig& node, Heartbeat heartbeat) {
   Node& state = nodes_[node.name];
-  heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  limit_durations(heartbeat);
   if (node.role == Role::kEdge) {
     if (state.direct_heard_time != kLongAgo && state.direct_heartbeat.run_id == heartbeat.run_id)
-      direct_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.direct_heartbeat.run_age,
+      direct_silences_.record_heartbeat(now, node.name, get_interval(state.direct_heartbeat, heartbeat),
                                         heartbeat.skipped_count);
     state.direct_heartbeat = heartbeat;
     state.direct_heard_time = now;
@@ -32,7 +44,7 @@ void EventRecorder::receive_heartbeat(Instant now, const NodeConfig& node, Heart
 
 void EventRecorder::receive_relayed_heartbeat(Instant now, const NodeConfig& edge, Heartbeat heartbeat) {
   const Node& state = nodes_[edge.name];
-  heartbeat.run_age = std::max<Duration>(heartbeat.run_age, 0s);
+  limit_durations(heartbeat);
   const bool is_outdated = state.heard_time != kLongAgo && state.heartbeat.run_id == heartbeat.run_id
                                ? heartbeat.run_age <= state.heartbeat.run_age
                                : heartbeat.run_id == state.previous_run_id;
@@ -48,8 +60,7 @@ void EventRecorder::update_node(Instant now, const NodeConfig& node, Heartbeat h
     // The relayed copy of a later heartbeat may have arrived first.
     heartbeat.run_age = std::max(heartbeat.run_age, state.heartbeat.run_age);
     // By the edge's clock, so that a late thread of this gateway causes no silence.
-    edge_silences_.record_heartbeat(now, node.name, heartbeat.run_age - state.heartbeat.run_age,
-                                    heartbeat.skipped_count);
+    edge_silences_.record_heartbeat(now, node.name, get_interval(state.heartbeat, heartbeat), heartbeat.skipped_count);
   }
   state.run_start_time = now - std::min(heartbeat.run_age, kMaxRecordDuration);
   state.heartbeat = std::move(heartbeat);
@@ -293,6 +304,8 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
                                          Conditions& conditions) {
   const Instant now = time.now;
   const Duration edge_timeout = get_short_timeout(now);
+  // Dormant edges dial in turn, after their own start or this gateway's.
+  const Duration dial_time = get_dormant_spread(count_edges(config, region_));
   for (const NodeConfig& node : config.nodes) {
     if (node.name == name_) continue;
     if (node.region != region_) {
@@ -308,14 +321,22 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
     const Instant heard_time = std::max(get_heard_time(node.name), config_time);
     std::optional<Instant> interruption_start = std::exchange(nodes_[node.name].interruption_start, std::nullopt);
     if (interruption_start && *interruption_start < config_time) interruption_start.reset();
-    const Duration timeout = node.role == Role::kEdge && heard_time > config_time ? edge_timeout : kNodeTimeout;
+    const Duration pause = nodes_[node.name].heartbeat.pause;
+    const Instant first_time = std::max(listen_time_, config_time);
+    Duration timeout =
+        node.role == Role::kEdge && heard_time > config_time && pause == 0s ? edge_timeout : kNodeTimeout;
+    if (node.role == Role::kEdge) timeout += heard_time > first_time ? pause : dial_time;
     if (now - heard_time > timeout || interruption_start) {
       conditions[{EventKind::kNodeUnreachable, node.name}] = time.to_wall_time(interruption_start.value_or(heard_time));
-    } else if (now - heard_time > kOverdueTime) {
+    } else if (now - heard_time > kOverdueTime + (heard_time > first_time ? pause : 0s)) {
       send_(node.name, encode_message(HeartbeatRequest{}));
     }
     const Instant direct_time = std::max({nodes_[node.name].direct_heard_time, listen_time_, config_time});
-    if (node.role == Role::kEdge && heard_time - direct_time > kShortNodeTimeout && now - heard_time <= timeout)
+    // Nobody asks for a heartbeat that another gateway has passed on, so a dormant edge may lose two in a row.
+    const Duration direct_timeout =
+        kShortNodeTimeout +
+        (direct_time > first_time ? 3 * nodes_[node.name].direct_heartbeat.pause : dial_time + 3 * pause);
+    if (node.role == Role::kEdge && heard_time - direct_time > direct_timeout && now - heard_time <= timeout)
       conditions[{EventKind::kPathDown, get_link_name(node.name, name_)}] = time.to_wall_time(direct_time);
   }
 }

@@ -178,8 +178,16 @@ void RecordKeeper::send_relayed_heartbeats() {
   });
 }
 
-// In a large region, only the first gateway that the edge hears gets every heartbeat. The others take turns.
+// In a large region, only the first gateway that the edge hears gets every heartbeat. The others take turns. A
+// dormant edge pauses between its heartbeats, once it has announced that often enough for every gateway to hear it.
 void RecordKeeper::send_edge_heartbeats(Instant now, std::span<const LinkStatus> links) {
+  if (now - dormant_since_ > kNodeTimeout) {
+    if (now < heartbeat_due_time_) return;
+    heartbeat_due_time_ = now + dormant_interval_;
+    skipped_heartbeat_counts_.clear();
+    return send_to_gateways(encode_heartbeat(now));
+  }
+  heartbeat_due_time_ = now + dormant_interval_;
   bool has_leader = false;
   size_t turn_index = ++heartbeat_count_;
   for (const NodeConfig* gateway : gateways_.at(self_.region)) {
@@ -207,6 +215,8 @@ void RecordKeeper::detect_pause(Instant now) {
 void RecordKeeper::review_supply(Instant now, const SupplySample& sample) {
   if (self_.role == Role::kIngest) backlogs_.review(sample, config_->delay);
   if (self_.role != Role::kEdge) return;
+  dormant_interval_ = sample.status.admission ? sample.status.admission->dormant_interval : 0s;
+  dormant_since_ = dormant_interval_ > 0s ? std::min(dormant_since_, now) : kNever;
   for (const Buffer& message : shortages_.review(now, sample, config_->delay)) send_to_gateways(message);
 }
 
@@ -314,6 +324,7 @@ Staleness RecordKeeper::find_staleness(Instant now) const {
 Buffer RecordKeeper::encode_heartbeat(Instant now, uint8_t skipped_count) const {
   Heartbeat heartbeat = heartbeat_;
   heartbeat.skipped_count = skipped_count;
+  heartbeat.pause = dormant_interval_;
   heartbeat.run_age = now - run_start_time_;
   heartbeat.gateway_list_age = now - gateway_list_time_;
   heartbeat.ingest_list_hash = ingest_list_hash_;

@@ -108,6 +108,9 @@ class RecordKeeper {
   // Likewise: its `resume_time_` and the start of its retention.
   std::map<std::string, std::pair<Instant, std::optional<WallTime>>> peer_continuities_;
   bool is_large_region_ = false;
+  Duration dormant_interval_{};
+  Instant dormant_since_ = kNever;
+  Instant heartbeat_due_time_;                               // While the edge is dormant.
   std::vector<RelayedHeartbeat> relayed_heartbeats_;         // In a large region they wait for the next review.
   std::map<std::string, uint8_t> skipped_heartbeat_counts_;  // By gateway.
   size_t heartbeat_count_ = 0;

@@ -80,11 +80,12 @@ struct Heartbeat {
   uint32_t ingest_list_hash = 0;  // Gateways only: of the names of its region's ingests.
   std::optional<WallTime> retention_start{};  // Gateways only: since when it has lost no record.
   Duration contact_age{};  // Gateways only: since its start, or the last time that it was paused or heard nobody.
+  Duration pause{};        // Dormant edges only: by how much the next heartbeat may be later than usual.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(run_id, has_stalled_feeds, source_regions, run_age, skipped_count, gateway_list_age, ingest_list_hash,
-          retention_start, contact_age);
+          retention_start, contact_age, pause);
   }
 };
 

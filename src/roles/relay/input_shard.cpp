@@ -31,6 +31,7 @@ void InputShard::set_config(Instant now, const std::shared_ptr<const NetworkConf
     on_connection_changed(now, upstream, nullptr);
     feeds_.forget_link(&upstream.get_link());
   });
+  router_.set_dormant_interval(now, dormant_interval_);
   feeds_.set_in_large_mesh(router_.is_in_large_mesh());
   review_time_ = kLongAgo;
 }
@@ -43,7 +44,16 @@ void InputShard::apply_worker_load(Instant now) {
   router_.set_short_of_cpu(worker_.is_short_of_cpu(now));
 }
 
+void InputShard::review_dormancy(Instant now) {
+  Duration interval = control_->get_dormant_interval();
+  if (interval > 0s && feeds_.count_live_feeds() > 0) interval = 0s;
+  if (std::exchange(dormant_interval_, interval) == interval) return;
+  router_.set_dormant_interval(now, interval);
+  review_time_ = kLongAgo;
+}
+
 Instant InputShard::poll(Instant now) {
+  if (role_ == Role::kEdge && control_ != nullptr) review_dormancy(now);
   if (feeds_.needs_review()) request_review(last_review_time_ + feeds_.get_review_pause());
   if (now >= review_time_) review(now);
   feeds_.forward_arrivals(now);

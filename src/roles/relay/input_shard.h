@@ -19,6 +19,8 @@ class ControlListener {
   virtual void on_upstream_message(Instant now, Upstream& upstream, Bytes message) = 0;
   // A link has failed or recovered.
   virtual void on_health_changed() = 0;
+  // As in RelayAdmissionService.
+  virtual Duration get_dormant_interval() const = 0;
   // Null except on an ingest.
   virtual PublisherGate* find_publisher_gate() = 0;
 };
@@ -48,6 +50,7 @@ class InputShard final : private UpstreamListener {
   void on_link_news(Instant now) override;
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
 
+  void review_dormancy(Instant now);
   void review(Instant now);
   void exchange_feed_loads(Instant now);
 
@@ -59,6 +62,7 @@ class InputShard final : private UpstreamListener {
   const LoadBoard& loads_;
   UpstreamRouter router_;
   ControlListener* control_ = nullptr;
+  Duration dormant_interval_{};
   Instant review_time_ = kLongAgo;
   Instant last_review_time_ = kLongAgo;
   Instant exchange_time_ = kLongAgo;

@@ -55,6 +55,7 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
  private:
   void on_connection_changed(Instant now, Upstream& upstream, const Connection* connection) override;
   void on_health_changed() override;
+  Duration get_dormant_interval() const override { return admission_ ? admission_->get_dormant_interval() : 0s; }
   PublisherGate* find_publisher_gate() override { return gate_ ? &*gate_ : nullptr; }
   void on_upstream_message(Instant now, Upstream& upstream, Bytes message) override;
   void send_message(PeerId peer, Bytes message) override;

@@ -2,11 +2,20 @@
 
 namespace feedrelay {
 
+LinkStatus Upstream::get_status(Instant now) const {
+  if (!link_.is_dormant()) return link_.get_status(now);
+  return {.peer = link_.get_peer_name(),
+          .is_upstream = true,
+          .is_healthy = get_connection() != nullptr && now < message_deadline_};
+}
+
 bool Upstream::review_health(Instant now) {
+  if (link_.is_dormant()) return false;
   return std::exchange(was_healthy_, link_.is_healthy(now)) != link_.is_healthy(now);
 }
 
 Instant Upstream::poll(Instant now) {
+  if (link_.is_dormant()) return std::min(dialer_.poll(now, message_deadline_, link_.get_delay()), kNever);
   const Duration input_wait = now - link_.get_input_time(now);
   const Instant failure_time = link_.get_failure_time() + input_wait;
   const Instant silence_time = std::min(link_.get_failure_time(), message_deadline_) + input_wait;

@@ -40,6 +40,13 @@ class Upstream final : public ConnectionHandler {
     link_.set_throttled(is_throttled);
     dialer_.set_throttled(is_throttled);
   }
+  // While `interval` is not 0, the link is not probed, and is dialled at most that often.
+  void set_dormant_interval(Instant now, Duration interval) {
+    link_.set_dormant(now, interval > 0s);
+    dialer_.set_pause(interval);
+  }
+  void postpone_dial(Instant time) { dialer_.postpone_dial(time); }
+  LinkStatus get_status(Instant now) const;
   // Returns true if the link has failed or recovered since the last call.
   bool review_health(Instant now);
   Instant poll(Instant now);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/base/random.h"
+#include "core/config/edge_activation.h"
 
 namespace feedrelay {
 namespace {
@@ -78,6 +79,7 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   const bool is_gateway = self_->role == Role::kGateway;
   const Duration idle_interval = get_idle_interval(*config_, *self_);
   const std::set<std::string> venues = context_.shard_index > 0 ? list_own_venues() : std::set<std::string>{};
+  const Duration dial_delay = !previous && context_.shard_index == 0 ? get_first_dial_delay(*config_, *self_) : 0s;
 
   std::map<std::string, std::unique_ptr<Upstream>> upstreams;
   gateways_.clear();
@@ -92,6 +94,7 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
       upstreams.insert(upstreams_.extract(held));
     } else {
       upstreams[node.name] = std::make_unique<Upstream>(endpoint_, options, config_->delay, idle_interval, listener_);
+      if (dial_delay > 0s) upstreams[node.name]->postpone_dial(environment_.start_time + dial_delay);
     }
   }
   for (const auto& [name, upstream] : upstreams_) {
@@ -109,6 +112,10 @@ void UpstreamRouter::set_config(std::shared_ptr<const NetworkConfig> config,
   if (!is_gateway) return;
   if (!link_states_) link_states_.emplace();
   link_states_->set_nodes(*config_, *self_);
+}
+
+void UpstreamRouter::set_dormant_interval(Instant now, Duration interval) {
+  for (const auto& [name, upstream] : upstreams_) upstream->set_dormant_interval(now, interval);
 }
 
 Upstream* UpstreamRouter::find_upstream(const std::string& name) const {
@@ -313,7 +320,7 @@ Instant UpstreamRouter::poll(Instant now) {
 }
 
 void UpstreamRouter::append_status(Instant now, std::vector<LinkStatus>& links) const {
-  for (const auto& [name, upstream] : upstreams_) links.push_back(upstream->get_link().get_status(now));
+  for (const auto& [name, upstream] : upstreams_) links.push_back(upstream->get_status(now));
 }
 
 }  // namespace feedrelay

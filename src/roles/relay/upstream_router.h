@@ -55,6 +55,8 @@ class UpstreamRouter {
   // For the shards after the first. Returns true if routes may have changed.
   bool apply_link_state(Instant now, const LinkState& state);
 
+  // As in Upstream, for the upstreams that exist.
+  void set_dormant_interval(Instant now, Duration interval);
   // While this is set, link state is sent and routes are computed at a limited rate.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter. Call review_churn before review.

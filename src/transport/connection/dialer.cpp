@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kRedialDelay = 300ms;
 constexpr Duration kThrottledRedialDelay = 3s;
 constexpr Duration kRejectionBackoff = 2s;
+constexpr Duration kShortHandshakeTimeout = 1s;
 
 }  // namespace
 
@@ -25,6 +26,10 @@ void Dialer::close() {
   for (Slot& slot : slots_) slot.close();
 }
 
+void Dialer::set_pause(Duration pause) {
+  if (std::exchange(pause_, pause) > 0s && pause == 0s) next_dial_time_ = kLongAgo;
+}
+
 Instant Dialer::poll(Instant now, Instant failure_time, Duration delay) {
   const Instant redial_time = failure_time + (is_throttled_ ? kThrottledRedialDelay : kRedialDelay);
   if (current_->connection != nullptr && now < redial_time) {
@@ -33,10 +38,12 @@ Instant Dialer::poll(Instant now, Instant failure_time, Duration delay) {
   }
   if (pending_->connection != nullptr) return kNever;
   if (now < next_dial_time_) return next_dial_time_;
-  next_dial_time_ = now + kRedialDelay;
+  next_dial_time_ = now + std::max(kRedialDelay, pause_);
   options_.max_retransmission_interval = get_failure_timeout(delay);
   options_.retransmits_slowly = is_throttled_;
-  pending_->connection = &endpoint_.dial(now, options_, *pending_);
+  DialOptions options = options_;
+  if (pause_ > 0s) options.handshake_timeout = kShortHandshakeTimeout;
+  pending_->connection = &endpoint_.dial(now, options, *pending_);
   return now;
 }
 
@@ -65,7 +72,7 @@ void Dialer::Slot::on_closed(Instant now, CloseReason reason) {
   const bool is_rejection = reason == CloseReason::kUntrusted || reason == CloseReason::kExpired ||
                             reason == CloseReason::kRevoked || reason == CloseReason::kPeerRevoked;
   if (is_rejection) {
-    dialer->next_dial_time_ = now + kRejectionBackoff;
+    dialer->next_dial_time_ = now + std::max(kRejectionBackoff, dialer->pause_);
     if (dialer->dial_error_ != reason)
       spdlog::warn("connection to {} rejected: a certificate is untrusted, expired or revoked",
                    dialer->options_.peer_name);

@@ -31,6 +31,9 @@ class Dialer {
   void close();
   // While handshakes may be what overloads the peer or the network, they begin later and are repeated slowly.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // With a `pause`, each attempt is short, and the next one begins that much later. Setting 0 ends a running pause.
+  void set_pause(Duration pause);
+  void postpone_dial(Instant time) { next_dial_time_ = time; }
   // The current connection counts as silent from `failure_time` on.
   Instant poll(Instant now, Instant failure_time, Duration delay);
 
@@ -55,6 +58,7 @@ class Dialer {
   Slot* current_ = slots_.data();
   Slot* pending_ = &slots_[1];
   bool is_throttled_ = false;
+  Duration pause_{};
   Instant next_dial_time_ = kLongAgo;
   std::optional<CloseReason> dial_error_;
 };

@@ -66,6 +66,14 @@ void LinkReceiver::restart_timeouts(Instant now) {
   renew_pulls();
 }
 
+void LinkReceiver::set_dormant(Instant now, bool is_dormant) {
+  if (!std::exchange(is_dormant_, is_dormant) || is_dormant || connection_ == nullptr) return;
+  // The clocks may have drifted apart for days.
+  clock_ = {};
+  known_failure_time_ = kNever;
+  restart_timeouts(now);
+}
+
 void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
   delay_ = delay;
   idle_interval_ = idle_interval;
@@ -262,8 +270,8 @@ bool LinkReceiver::has_small_mtu() const {
   return small_count > 0 && small_count + count_paths(PathState::kDown) == std::ssize(paths_);
 }
 
-// True while the path of the newest media is silent, and media on another one cannot have arrived yet. A move to another
-// upstream would take longer, and a cut path would start a search for every feed of every link that uses it.
+// True while the path of the newest media is silent, and media on another one cannot have arrived yet. A move to
+// another upstream would take longer, and a cut path would start a search for every feed of every link that uses it.
 bool LinkReceiver::is_changing_path(Instant now) const {
   if (paths_.size() < 2) return false;
   const InboundPath& path = *std::ranges::max_element(paths_, {}, &InboundPath::media_time);
@@ -287,7 +295,8 @@ void LinkReceiver::mark_heard(Instant now) {
   const Duration silence = now - std::exchange(last_heard_time_, now);
   const bool is_excused = silence > 2 * progress_interval_ && now - std::exchange(interruption_time_, now) > delay_ / 2;
   // After an outage, the upstream resumes once it has heard this end again.
-  if (now - recovery_time_ >= round_trip_ && !is_changing_path(now)) active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
+  if (now - recovery_time_ >= round_trip_ && !is_changing_path(now))
+    active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
   // An upstream that may not hear this end stays failed until it echoes a report.
   if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;
 }
@@ -583,6 +592,7 @@ Duration LinkReceiver::get_requested_interval(Instant now) const {
 }
 
 void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedRequest> entries) {
+  if (is_dormant_) return;
   const InboundPath& path = paths_[path_index];
   LinkReport report{.send_time = now,
                     .echo = path.last_progress,

@@ -43,6 +43,9 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
   // neither asks for frequent probes nor repeats its reports quickly.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // A dormant link sends no reports, so its upstream stops probing it. It is not polled, and its health is unknown.
+  void set_dormant(Instant now, bool is_dormant);
+  bool is_dormant() const { return is_dormant_; }
   // While `is_limited`, and for a failure timeout afterwards, this end takes less than its feeds need. Their lag and
   // their loss then do not count against the link.
   void set_receiver_limited(Instant now, bool is_limited);
@@ -179,6 +182,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   bool is_in_large_mesh_ = false;
   bool has_gateway_shortage_ = false;
   bool is_throttled_ = false;
+  bool is_dormant_ = false;
   bool is_receiver_limited_ = false;
   bool has_news_ = false;
   size_t pull_change_count_ = 0;

@@ -91,14 +91,16 @@ void PathSet::rank_paths(Instant now, const LinkLoad& load) {
   // brought that request must not get the feed's backlog.
   const Instant report_time = std::ranges::max_element(paths_, {}, &Path::get_report_send_time)->get_report_send_time();
   const auto is_unconfirmed = [&](const Path& path) {
-    return now - path.get_last_media_time() > kMediaMemory && report_time - path.get_report_send_time() > 2 * load.interval;
+    return now - path.get_last_media_time() > kMediaMemory &&
+           report_time - path.get_report_send_time() > 2 * load.interval;
   };
   // Loss costs its share of the bandwidth, and delay a share of the slack. The current path has a bonus against noise.
   const auto get_cost = [&](uint8_t index) {
     const Path& path = paths_[index];
     const double delay_cost = 0.25 * to_seconds(path.get_round_trip()) / std::max(to_seconds(load.slack), 0.01);
     const int tier = std::max(get_tier(path.get_state()), path.get_round_trip() > max_round_trip ? kImpairedTier : 0);
-    return std::tuple(tier, is_unconfirmed(path), path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0), index);
+    return std::tuple(tier, is_unconfirmed(path), path.get_loss() + delay_cost - (index == previous_best ? 0.015 : 0),
+                      index);
   };
   std::sort(ranking_.begin(), ranking_.end(),
             [&](uint8_t left, uint8_t right) { return get_cost(left) < get_cost(right); });

@@ -58,12 +58,13 @@ std::vector<LinkStatus> get_backbone_links(const Plan& plan, Simulation& simulat
 // The link of a slow feed is probed rarely, so its sender notices a cut only after the receiver's failure timeout.
 TEST(PathCaseTest, TheCutOfOnePathStartsNoSearch) {
   const auto measure_overhead = [](const std::string& events) {
-    const Report report = SmallNetwork{.duration_s = 12,
-                                       .topology = "ingests_per_venue = 2, gateways_per_region = 4, edges_per_region = 2",
-                                       .feed = "bitrate_mbps = 1, gop_ms = 1000",
-                                       .paths = "{rtt_ms = 148}, {rtt_ms = 170}",
-                                       .events = events}
-                              .simulate();
+    const Report report =
+        SmallNetwork{.duration_s = 12,
+                     .topology = "ingests_per_venue = 2, gateways_per_region = 4, edges_per_region = 2",
+                     .feed = "bitrate_mbps = 1, gop_ms = 1000",
+                     .paths = "{rtt_ms = 148}, {rtt_ms = 170}",
+                     .events = events}
+            .simulate();
     expect_pass(report);
     return report["backbone_overhead_by_second"][8].get<double>();
   };

@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "control/admission/directory/active_edges.h"
 #include "control/admission/directory/admission_pacer.h"
 #include "control/admission/directory/claim_ledger.h"
 #include "control/admission/directory/placement.h"
@@ -170,9 +171,12 @@ class Directory final : public RelayAdmissionService {
     if (previous_peer && previous_peer != peer) ledger_.mark_edge_down(*previous_peer, failure_time);
     ledger_.mark_edge_up(peer);
     // A report without requests takes constant time, so that the gateway's work per edge does not grow with the region.
-    if (!report.requests.empty() || !was_live || now - totals_time_ >= kQueueScanInterval) update_totals(now);
+    if (!report.requests.empty() || !was_live || (report.has_clients && !edge.is_active(now)) ||
+        now - totals_time_ >= kQueueScanInterval)
+      update_totals(now);
     EdgeReportReply reply{report.sequence, totals_.live_edge_count, get_waiting_priority(now)};
-    reply.report_interval = schedule_.get_report_interval(now);
+    reply.report_interval = schedule_.get_report_interval(now, edge);
+    reply.is_dormant = !edge.is_active(now);
     schedule_.expect_report(edge, now + reply.report_interval);
     reply.is_from_coordinator = report.is_for_coordinator;
     for (const BudgetRequest& request : report.requests) {
@@ -180,7 +184,8 @@ class Directory final : public RelayAdmissionService {
                                                           : vote_on_request(now, edge, request));
     }
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
-    reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
+    // A dormant edge has nobody to pass them on to.
+    if (!reply.is_dormant) reply.edges = sample_roomy_edges(region_, query, kAlternativeEdgeCount, random_);
     reply.has_room = std::ranges::any_of(reply.edges, [&](const NodeContact& contact) {
       const EdgeView& alternative = *region_.find_edge(contact.name);
       return !alternative.report.is_saturated && !alternative.is_draining();
@@ -315,6 +320,8 @@ class Directory final : public RelayAdmissionService {
   void update_totals(Instant now) {
     totals_ = region_.compute_totals(now);
     totals_time_ = now;
+    for (EdgeView* edge : activate_edges(now, region_, totals_.load + totals_.unaccounted_load + totals_.placed_load))
+      schedule_.check_edge(now, *edge);
     pacer_.update(now, {!queue_.empty() && 2 * totals_.cpu_saturated_edge_count > totals_.live_edge_count,
                         totals_.subscription_count, region_.get_gateway_count()});
     for (const FeedKey feed : ledger_.list_moving_feeds(now)) {

@@ -106,6 +106,7 @@ std::vector<NodeContact> draw_by_room(const std::vector<const EdgeView*>& edges,
 // Fills `contacts` up to `count` with edges that are drawn from `edges`.
 void append_drawn_edges(const std::vector<const EdgeView*>& edges, const PlacementQuery& query, size_t count,
                         uint64_t seed, std::vector<NodeContact>& contacts) {
+  if (contacts.size() == count) return;
   std::ranges::move(draw_by_room(edges, query, count - contacts.size(), seed), std::back_inserter(contacts));
 }
 
@@ -116,12 +117,15 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   DataRate total_cost;
   DataRate total_load;
   DataRate total_rate;
-  for (EdgeView& edge : region.get_edges()) {
-    if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) continue;
+  const auto add_option = [&](size_t index) {
+    EdgeView& edge = region.get_edges()[index];
+    if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) return;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
     total_load += options.back().load;
     total_rate += edge.report.uplink_rate;
-  }
+  };
+  std::ranges::for_each(region.get_active_indexes(), add_option);
+  if (options.empty()) std::ranges::for_each(region.get_activation_order(), add_option);
   if (options.empty()) return nullptr;
   const auto get_rank = [&](const Option& option) {
     return rank_option(option, query, total_cost / total_rate, total_load / total_rate);
@@ -158,7 +162,8 @@ std::vector<NodeContact> draw_standby_edges(const RegionView& region, const Plac
   std::vector<const EdgeView*> edges;
   std::vector<const EdgeView*> draining_edges;
   DataRate group_load = query.bitrate * (4 * kFeedCost);
-  for (const EdgeView& edge : region.get_edges()) {
+  for (const size_t index : region.get_active_indexes()) {
+    const EdgeView& edge = region.get_edges()[index];
     if (!can_take_failover(edge, query)) continue;
     (edge.is_draining() ? draining_edges : edges).push_back(&edge);
     group_load = std::min(group_load, edge.report.uplink_rate * kMaxStandbyGroupFill);
@@ -174,6 +179,7 @@ std::vector<NodeContact> draw_failover_edges(const RegionView& region, const Pla
                                              Random& random) {
   std::vector<const EdgeView*> recent_edges;
   std::vector<const EdgeView*> other_edges;
+  std::vector<const EdgeView*> dormant_edges;
   std::vector<const EdgeView*> tried_edges;
   std::vector<const EdgeView*> last_edges;
   for (const EdgeView& edge : region.get_edges()) {
@@ -182,26 +188,30 @@ std::vector<NodeContact> draw_failover_edges(const RegionView& region, const Pla
       last_edges.push_back(&edge);
     } else if (is_excluded(edge, query)) {
       tried_edges.push_back(&edge);
+    } else if (!edge.is_active(query.now)) {
+      dormant_edges.push_back(&edge);
     } else {
       (query.now - edge.report_time <= kEdgeReportInterval ? recent_edges : other_edges).push_back(&edge);
     }
   }
   std::vector<NodeContact> contacts;
-  for (const auto* edges : {&recent_edges, &other_edges, &tried_edges})
+  for (const auto* edges : {&recent_edges, &other_edges})
     append_drawn_edges(*edges, query, count, random.draw_bits(), contacts);
+  const uint64_t seed = random.draw_bits();
+  for (const auto* edges : {&dormant_edges, &tried_edges}) append_drawn_edges(*edges, query, count, seed, contacts);
   append_drawn_edges(last_edges, query, count, last_edges.empty() ? 0 : random.draw_bits(), contacts);
   return contacts;
 }
 
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
                                             Random& random) {
-  const std::vector<EdgeView>& all_edges = region.get_edges();
+  const std::vector<size_t>& indexes = region.get_active_indexes();
   std::vector<const EdgeView*> edges;
   std::vector<const EdgeView*> draining_edges;
   double most_room = 0;
-  for (size_t step = 0; step < std::min(kSampledEdgeCount, all_edges.size()); ++step) {
+  for (size_t step = 0; step < std::min(kSampledEdgeCount, indexes.size()); ++step) {
     const EdgeView& edge =
-        all_edges[all_edges.size() <= kSampledEdgeCount ? step : random.draw_index(all_edges.size())];
+        region.get_edges()[indexes[indexes.size() <= kSampledEdgeCount ? step : random.draw_index(indexes.size())]];
     auto& group = edge.is_draining() ? draining_edges : edges;
     if (!can_take_failover(edge, query) || std::ranges::count(group, &edge) > 0) continue;
     group.push_back(&edge);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+
+#include "core/config/edge_activation.h"
 
 namespace feedrelay {
 namespace {
@@ -77,6 +80,14 @@ void RegionView::set_config(Instant now, const NetworkConfig& config, const std:
   }
   std::ranges::sort(edges, {}, get_edge_name);
   edges_ = std::move(edges);
+  activation_order_.resize(edges_.size());
+  std::iota(activation_order_.begin(), activation_order_.end(), 0);
+  std::ranges::sort(activation_order_, {},
+                    [this](size_t index) { return get_activation_key(edges_[index].contact.name); });
+  active_indexes_.clear();
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    if (edges_[index].is_active(now)) active_indexes_.push_back(index);
+  }
 }
 
 EdgeView* RegionView::find_edge(std::string_view name) {
@@ -114,7 +125,7 @@ bool RegionView::apply_report(Instant now, EdgeView& edge, PeerId peer, EdgeRepo
   edge.endorsed_load = {};
   edge.report = std::move(report);
   edge.report_time = now;
-  edge.due_time = now + std::clamp(edge.report.interval, kEdgeReportInterval, kMaxEdgeReportInterval);
+  edge.due_time = now + std::clamp(edge.report.interval, kEdgeReportInterval, kMaxDormantInterval);
   return true;
 }
 

@@ -28,6 +28,7 @@ struct EdgeView {
   Instant report_time;              // Before the first report, when the edge was added.
   Instant due_time;                 // Of the next report.
   Instant request_time = kLongAgo;  // Of the last ReportRequest.
+  Instant active_until = kLongAgo;
   // Load that this edge had before it restarted, or may have before its first report.
   DataRate unaccounted_load;
   Instant unaccounted_until = kLongAgo;
@@ -38,6 +39,7 @@ struct EdgeView {
   std::vector<RecentPlacement> placements;  // Oldest first.
 
   bool is_live(Instant now) const { return peer && now - due_time < kEdgeReportTimeout; }
+  bool is_active(Instant now) const { return now < active_until; }
   bool is_overdue(Instant now) const { return now - due_time >= kEdgeReportGrace; }
   bool has_reported() const { return report.sequence != 0; }
   bool is_draining() const { return is_configured_draining || report.is_draining; }
@@ -75,6 +77,10 @@ class RegionView {
   std::vector<EdgeView>& get_edges() { return edges_; }
   const std::vector<EdgeView>& get_edges() const { return edges_; }
   EdgeView* find_edge(std::string_view name);
+  // Both are indexes in get_edges().
+  const std::vector<size_t>& get_activation_order() const { return activation_order_; }
+  const std::vector<size_t>& get_active_indexes() const { return active_indexes_; }
+  void set_active_indexes(std::vector<size_t> indexes) { active_indexes_ = std::move(indexes); }
   uint32_t get_gateway_count() const { return gateway_count_; }
 
   // Stores `report`, keeping those of its requests that were granted before. Returns false if it is outdated.
@@ -95,6 +101,8 @@ class RegionView {
 
  private:
   std::vector<EdgeView> edges_;  // Ascending by name.
+  std::vector<size_t> activation_order_;
+  std::vector<size_t> active_indexes_;
   uint32_t gateway_count_ = 1;
   // After an outage of all edges: the load before it, and until when its subscribers are expected back.
   DataRate interrupted_load_;

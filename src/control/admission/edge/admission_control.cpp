@@ -9,6 +9,7 @@
 #include "control/admission/edge/load_shedder.h"
 #include "control/admission/protocol/admission_service.h"
 #include "control/admission/protocol/region_clock.h"
+#include "core/config/edge_activation.h"
 #include "core/security/revocation_list.h"
 
 namespace feedrelay {
@@ -45,6 +46,8 @@ class AdmissionControl final : public RelayAdmissionService {
         reporter_(host, environment.seed ^ hash_text("edge reporter")) {
     node_.name = environment.credentials.get_identity().name;
     AdmissionControl::set_config(environment.start_time, std::move(config));
+    if (get_first_dial_delay(*config_, node_) > 0s)
+      reporter_.start_dormant(feedrelay::get_dormant_interval(count_edges(*config_, node_.region)));
   }
 
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) override {
@@ -72,6 +75,7 @@ class AdmissionControl final : public RelayAdmissionService {
     if (identity.is_node) {
       update_gateway(peer, nodes_[peer] = identity);
     } else {
+      if (get_dormant_interval() > 0s) reporter_.schedule_report(0s);
       clients_[peer] = {peer, identity};
     }
   }
@@ -126,6 +130,8 @@ class AdmissionControl final : public RelayAdmissionService {
 
   void review_gateways() override { reporter_.schedule_report(kEdgeReportInterval); }
 
+  Duration get_dormant_interval() const override { return clients_.empty() ? reporter_.get_dormant_interval() : 0s; }
+
   Instant poll(Instant now) override {
     review_rights(now);
     if (now >= get_deadline() || (now - sample_time_ >= kLoadSampleInterval && !clients_.empty())) {
@@ -142,6 +148,7 @@ class AdmissionControl final : public RelayAdmissionService {
     status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, shedder_.is_saturated(),
                             node_.uplink_rate, load_, subscription_count_, feed_counts_.size()});
     status.queue_length = requests_.size();
+    status.dormant_interval = get_dormant_interval();
     if (shedder_.is_saturated()) status.shortage_time = now;
     for (const auto& [key, client] : subscriptions_) {
       if (is_shed(*client)) ++status.suspensions[std::string(get_reason_name(shedder_.get_bottleneck()))];
@@ -657,6 +664,7 @@ class AdmissionControl final : public RelayAdmissionService {
       if (request_count > EdgeReport::kMaxRequests) break;
       report.requests.push_back(entry.request);
     }
+    report.has_clients = !clients_.empty();
     return report;
   }
 

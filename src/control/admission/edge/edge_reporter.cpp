@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/admission/protocol/admission_ticket.h"
+#include "core/config/edge_activation.h"
 
 namespace feedrelay {
 namespace {
@@ -99,7 +100,7 @@ const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const
 
 // Random, because an alert makes all edges report at the same time.
 Duration EdgeReporter::draw_interval(Instant now) {
-  Duration interval = has_gateway(now) ? kMaxEdgeReportInterval : kEdgeReportInterval;
+  Duration interval = has_gateway(now) || dormant_interval_ > 0s ? kMaxDormantInterval : kEdgeReportInterval;
   for (const Gateway& gateway : gateways_) interval = std::min(interval, gateway.reply.report_interval);
   return std::max(kEdgeReportInterval, random_.draw_duration(interval / 2, interval));
 }
@@ -190,10 +191,12 @@ void EdgeReporter::receive_reply(Instant now, PeerId peer, EdgeReportReply reply
   const bool has_withheld_notices = !gateway->is_live(now) && !gateway->notices.empty();
   if (has_withheld_notices || reply.waiting_priority != gateway->reply.waiting_priority)
     schedule_report(kRequestRetransmitInterval);
-  reply.report_interval = std::clamp(reply.report_interval, kEdgeReportInterval, kMaxEdgeReportInterval);
+  reply.report_interval = std::clamp(reply.report_interval, kEdgeReportInterval, kMaxDormantInterval);
   schedule_report(reply.report_interval);
   gateway->reply = std::move(reply);
   gateway->unanswered_since = kNever;
+  const auto needs_edge = [&](const Gateway& other) { return other.is_live(now) && !other.reply.is_dormant; };
+  dormant_interval_ = std::ranges::any_of(gateways_, needs_edge) ? 0s : gateway->reply.report_interval;
   const auto is_behind = [&](const Gateway& other) { return other.is_live(now) && other.reply.sequence < sequence_; };
   if (std::ranges::none_of(gateways_, is_behind)) repeat_time_ = kNever;
 }

@@ -24,6 +24,11 @@ class EdgeReporter {
   bool has_gateway(Instant now) const;
   bool is_coordinator(Instant now, PeerId peer) const;
 
+  // The interval at which the gateways that answered last need reports if all of them consider the edge dormant, or 0.
+  Duration get_dormant_interval() const { return dormant_interval_; }
+  // Until a gateway answers.
+  void start_dormant(Duration interval) { dormant_interval_ = interval; }
+
   // Brings the next report forward to `delay` after the previous one.
   void schedule_report(Duration delay);
   Instant get_report_time() const { return std::min(next_report_time_, repeat_time_); }
@@ -79,6 +84,7 @@ class EdgeReporter {
   Instant last_report_time_ = kLongAgo;
   Instant next_report_time_ = kLongAgo;
   Instant repeat_time_ = kNever;  // Set while a live gateway has not answered the last report.
+  Duration dormant_interval_{};
   VacancyReport vacancies_;
   Instant vacancy_time_ = kLongAgo;
 };

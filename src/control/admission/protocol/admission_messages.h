@@ -212,6 +212,7 @@ struct EdgeReport {
   DataRate header_load;                // What headers add to `load`, for the feeds whose packets the edge has seen.
   DataRate unmeasured_load;            // The part of `load` with the other feeds.
   std::array<uint8_t, kMaxFeeds / 8> unmeasured_feed_bits{};  // One for each index in `feeds`.
+  bool has_clients = false;                                   // With or without claims.
 
   bool is_feed_unmeasured(FeedKey feed) const {
     const auto index = static_cast<size_t>(std::ranges::find(feeds, feed) - feeds.begin());
@@ -223,7 +224,7 @@ struct EdgeReport {
     visit(sequence, uplink_rate, load, feed_load, subscription_count, is_draining, is_saturated, waiting_priority,
           feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates,
           displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator, header_load, unmeasured_load,
-          unmeasured_feed_bits);
+          unmeasured_feed_bits, has_clients);
   }
 };
 
@@ -238,11 +239,12 @@ struct EdgeReportReply {
   bool has_room = false;                           // One of `edges` is not saturated.
   WallTime region_time;
   bool is_from_coordinator = true;  // Otherwise `decisions` are votes.
+  bool is_dormant = false;          // This gateway places nobody on the edge.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(sequence, live_edge_count, waiting_priority, decisions, edges, report_interval, has_room, region_time,
-          is_from_coordinator);
+          is_from_coordinator, is_dormant);
   }
 };
 

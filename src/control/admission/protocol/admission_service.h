@@ -59,6 +59,8 @@ class RelayAdmissionService : public AdmissionService {
   virtual void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) = 0;
   // The health of an edge's link to a gateway has changed.
   virtual void review_gateways() {}
+  // Between an edge's reports while it is dormant and has no client. Otherwise 0.
+  virtual Duration get_dormant_interval() const { return {}; }
   virtual AdmissionStatus get_status(Instant now) const = 0;
 };
 

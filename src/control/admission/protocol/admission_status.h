@@ -37,6 +37,7 @@ struct AdmissionStatus {
   uint64_t invalid_tickets = 0;
   // Edges only: when it last told a subscriber that it lacks capacity, or had none left.
   Instant shortage_time = kLongAgo;
+  Duration dormant_interval{};                // Edges only: as in RelayAdmissionService.
   std::map<std::string, size_t> suspensions;  // Edges only: the subscriptions that it has shed, by reason.
 };
 
