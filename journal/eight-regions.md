@@ -37,6 +37,7 @@ A run without a fault has 1.13.
 | A node that passes a query on ignores penalties below that of a failing link | No change: 10.43 |
 | A busy node passes queries on along link state only | 9.65 in place of 7.10. It is then no longer busy, searches again, and oscillates |
 | A busy node passes a query on to one region | 6.23, but a sibling of the asker then reaches no other region. Not kept |
+| The first and third change on narrow links too | `flapping-gateway-on-narrow-paths` failed 6 of 60 seeds, against 2 without the changes, 5 without the first and 3 without the third. Narrow links keep their rules |
 | Every late feed searches all regions, on busy nodes too | 8.56 in place of 7.10. They now wait until half of the delay is gone |
 
 ## Small networks

@@ -273,7 +273,7 @@ bool LinkReceiver::has_small_mtu() const {
 // True while the path of the newest media is silent, and media on another one cannot have arrived yet. A move to
 // another upstream would take longer, and a cut path would start a search for every feed of every link that uses it.
 bool LinkReceiver::is_changing_path(Instant now) const {
-  if (paths_.size() < 2) return false;
+  if (paths_.size() < 2 || is_narrow()) return false;
   const InboundPath& path = *std::ranges::max_element(paths_, {}, &InboundPath::media_time);
   const Duration silence = now - path.arrival_time;
   return silence > progress_interval_ * 5 / 4 &&
@@ -295,7 +295,7 @@ void LinkReceiver::mark_heard(Instant now) {
   const Duration silence = now - std::exchange(last_heard_time_, now);
   const bool is_excused = silence > 2 * progress_interval_ && now - std::exchange(interruption_time_, now) > delay_ / 2;
   // After an outage, the upstream resumes once it has heard this end again.
-  if (now - recovery_time_ >= round_trip_ && !is_changing_path(now))
+  if (now - recovery_time_ >= round_trip_ && (silence > 2 * progress_interval_ || !is_changing_path(now)))
     active_time_ += is_excused ? progress_interval_ : std::min(silence, delay_);
   // An upstream that may not hear this end stays failed until it echoes a report.
   if (first_unechoed_time_ >= known_failure_time_) known_failure_time_ = kNever;

@@ -88,10 +88,10 @@ void PathSet::rank_paths(Instant now, const LinkLoad& load) {
       max_round_trip = std::min(max_round_trip, path.get_round_trip() + std::max(load.margin, kShortSlack) / 3);
   }
   // An idle link is probed too rarely to notice a cut. Its peer requests a feed on all paths, so a path that has not
-  // brought that request must not get the feed's backlog.
+  // brought that request must not get the feed's backlog. A narrow link needs all of its paths.
   const Instant report_time = std::ranges::max_element(paths_, {}, &Path::get_report_send_time)->get_report_send_time();
   const auto is_unconfirmed = [&](const Path& path) {
-    return now - path.get_last_media_time() > kMediaMemory &&
+    return !is_narrow_ && now - path.get_last_media_time() > kMediaMemory &&
            report_time - path.get_report_send_time() > 2 * load.interval;
   };
   // Loss costs its share of the bandwidth, and delay a share of the slack. The current path has a bonus against noise.

@@ -148,7 +148,7 @@ class AdmissionControl final : public RelayAdmissionService {
     status.edges.push_back({node_.name, reporter_.has_gateway(now), node_.is_draining, shedder_.is_saturated(),
                             node_.uplink_rate, load_, subscription_count_, feed_counts_.size()});
     status.queue_length = requests_.size();
-    status.dormant_interval = get_dormant_interval();
+    if (reporter_.has_gateway(now)) status.dormant_interval = get_dormant_interval();
     if (shedder_.is_saturated()) status.shortage_time = now;
     for (const auto& [key, client] : subscriptions_) {
       if (is_shed(*client)) ++status.suspensions[std::string(get_reason_name(shedder_.get_bottleneck()))];
