@@ -1,9 +1,11 @@
 // Finds how many feeds one gateway or edge can receive with a given number of workers, over loopback and with the whole
-// protocol. Its upstream makes the packets itself, on threads of its own. Every packet is decrypted and checked.
+// protocol. Its upstream makes the packets itself, in a process of its own. Every packet is decrypted and checked.
 // docs/performance.md has results.
 
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
@@ -221,34 +223,89 @@ struct SourceNode {
   std::deque<SourceWorker> workers;
 };
 
-Measurement measure_input(const Options& options, size_t worker_count, size_t feed_count) {
-  const bool is_gateway = options.role == Role::kGateway;
+// One step of the search.
+struct Step {
+  Role role{};
+  size_t worker_count = 0;
+  size_t feed_count = 0;
+  Instant start_time;
+  SocketAddress relay_address;
+
+  size_t count_sources() const { return kSourcesPerWorker * (role == Role::kGateway ? worker_count : 1); }
+};
+
+// The sources come first, and the relay last.
+std::shared_ptr<const NetworkConfig> create_config(const Step& step,
+                                                   const std::vector<SocketAddress>& source_addresses) {
+  const bool is_gateway = step.role == Role::kGateway;
+  NetworkConfig config{.delay = kDelay};
+  for (const SocketAddress& address : source_addresses) {
+    const std::string name = fmt::format("source-{}", config.nodes.size());
+    config.nodes.push_back(
+        {name, is_gateway ? Role::kIngest : Role::kGateway, "region", is_gateway ? name : "", {address}});
+  }
+  config.nodes.push_back({"relay", step.role, "region", "", {step.relay_address}, {get_loopback_address()}});
+  for (size_t index = 0; index < step.feed_count; ++index)
+    config.feeds.push_back(
+        {fmt::format("feed-{}", index), config.nodes[index % source_addresses.size()].venue, kFeedRate});
+  return std::make_shared<const NetworkConfig>(std::move(config));
+}
+
+template <class Value>
+void send_value(int descriptor, const Value& value) {
+  FEEDRELAY_CHECK(send(descriptor, &value, sizeof value, MSG_NOSIGNAL) == sizeof value);
+}
+
+// nullopt once the other process has exited.
+template <class Value>
+std::optional<Value> receive_value(int descriptor) {
+  Value value{};
+  return recv(descriptor, &value, sizeof value, 0) == sizeof value ? std::optional(value) : std::nullopt;
+}
+
+// The sources have a process of their own, and so their own packet memory. It says when it is idle, answers each Step
+// with the sources' addresses, and stops them at the next message.
+void run_sources(int descriptor, const Authority& authority) {
+  while (true) {
+    send_value(descriptor, true);
+    const std::optional<Step> step = receive_value<Step>(descriptor);
+    if (!step) return;
+    std::deque<SourceNode> sources;
+    std::vector<SocketAddress> addresses;
+    while (sources.size() < step->count_sources()) {
+      addresses.push_back(
+          get_address(*sources.emplace_back(step->role == Role::kGateway ? 1 : kGatewayWorkerCount).pool));
+    }
+    const auto config = create_config(*step, addresses);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      sources[index].start(create_environments(*sources[index].pool, authority, config->nodes[index].name), config,
+                           step->start_time);
+      send_value(descriptor, addresses[index]);
+    }
+    const bool has_parent = receive_value<bool>(descriptor).has_value();
+    for (const SourceNode& source : sources) source.pool->stop();
+    if (!has_parent) return;
+  }
+}
+
+struct SourceProcess {
+  int descriptor = -1;
+  const Authority& authority;
+};
+
+Measurement measure_input(const Options& options, const SourceProcess& sources, size_t worker_count,
+                          size_t feed_count) {
   const std::unique_ptr<WorkerPool> pool = WorkerPool::open({get_loopback_address()}, worker_count).value();
-  const auto config = std::make_shared<NetworkConfig>(NetworkConfig{.delay = kDelay});
-  std::deque<SourceNode> sources;
-  while (sources.size() < kSourcesPerWorker * (is_gateway ? worker_count : 1)) {
-    const std::string name = fmt::format("source-{}", sources.size());
-    const SourceNode& source = sources.emplace_back(is_gateway ? 1 : kGatewayWorkerCount);
-    config->nodes.push_back({name,
-                             is_gateway ? Role::kIngest : Role::kGateway,
-                             "region",
-                             is_gateway ? name : "",
-                             {get_address(*source.pool)}});
-  }
-  config->nodes.push_back({"relay", options.role, "region", "", {get_address(*pool)}, {get_loopback_address()}});
-  std::vector<std::string> names;
-  for (size_t index = 0; index < feed_count; ++index) {
-    names.push_back(fmt::format("feed-{}", index));
-    config->feeds.push_back({names.back(), config->nodes[index % sources.size()].venue, kFeedRate});
-  }
-
-  const Authority authority = Authority::generate();
   const Instant start_time = read_monotonic_clock() + 1s;
-  for (size_t index = 0; index < sources.size(); ++index)
-    sources[index].start(create_environments(*sources[index].pool, authority, config->nodes[index].name), config,
-                         start_time);
+  const Step step{options.role, worker_count, feed_count, start_time, get_address(*pool)};
+  send_value(sources.descriptor, step);
+  std::vector<SocketAddress> addresses(step.count_sources());
+  for (SocketAddress& address : addresses) address = receive_value<SocketAddress>(sources.descriptor).value();
+  const auto config = create_config(step, addresses);
+  std::vector<std::string> names(feed_count);
+  std::ranges::transform(config->feeds, names.begin(), &FeedConfig::name);
 
-  const std::vector<Environment> environments = create_environments(*pool, authority, "relay");
+  const std::vector<Environment> environments = create_environments(*pool, sources.authority, "relay");
   const Duration duration = from_seconds(options.duration_s);
   const auto count_packets = [](Duration time) {
     return static_cast<uint64_t>(time / kFrameInterval) * kPacketsPerFrame;
@@ -267,17 +324,18 @@ Measurement measure_input(const Options& options, size_t worker_count, size_t fe
   const Duration cpu_time = sum_cpu_times(*pool) - start_cpu_time;
   std::this_thread::sleep_for(kMaxLateness + kFrameInterval);
   pool->stop();
-  for (const SourceNode& source : sources) source.pool->stop();
+  send_value(sources.descriptor, true);
+  FEEDRELAY_CHECK(receive_value<bool>(sources.descriptor));
   return {feed_count, count_packets(duration) * feed_count, tap.count_packets(), cpu_time};
 }
 
 // Bisects the range of feed counts. The result has no feeds if every step has failed.
-Measurement find_capacity(const Options& options, size_t worker_count) {
+Measurement find_capacity(const Options& options, const SourceProcess& sources, size_t worker_count) {
   size_t low = options.min_feeds_per_worker * worker_count;
   size_t high = options.max_feeds_per_worker * worker_count;
   Measurement best;
   for (size_t step = 0; step < options.step_count; ++step) {
-    const Measurement result = measure_input(options, worker_count, (low + high) / 2);
+    const Measurement result = measure_input(options, sources, worker_count, (low + high) / 2);
     const bool has_passed = result.timely_packets == result.expected_packets;
     fmt::print(stderr, "workers={} feeds={} timely={} expected={} cpu_seconds={:.2f}\n", worker_count,
                result.feed_count, result.timely_packets, result.expected_packets, to_seconds(result.cpu_time));
@@ -288,11 +346,23 @@ Measurement find_capacity(const Options& options, size_t worker_count) {
 }
 
 void run_benchmark(const Options& options) {
+  const Authority authority = Authority::generate();
+  std::array<int, 2> descriptors{};
+  FEEDRELAY_CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, descriptors.data()) == 0);
+  const DataRate max_rate =
+      kFeedRate * static_cast<double>(std::ranges::max(options.worker_counts) * options.max_feeds_per_worker);
+  const pid_t child = fork();
+  FEEDRELAY_CHECK(child >= 0);
+  close(descriptors[child == 0 ? 0 : 1]);
+  if (child == 0) {
+    reserve_packet_memory(max_rate, 2 * kMaxLateness);
+    return run_sources(descriptors[1], authority);
+  }
   if (options.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
-  const size_t max_feed_count = std::ranges::max(options.worker_counts) * options.max_feeds_per_worker;
-  reserve_packet_memory(kFeedRate * static_cast<double>(max_feed_count), kDelay);
+  reserve_packet_memory(max_rate, kDelay);
+  FEEDRELAY_CHECK(receive_value<bool>(descriptors[0]));
   for (const size_t worker_count : options.worker_counts) {
-    const Measurement best = find_capacity(options, worker_count);
+    const Measurement best = find_capacity(options, {descriptors[0], authority}, worker_count);
     fmt::print("role={} workers={} feeds={} gbit_per_s={:.1f} packets_checked={} ns_per_packet={:.0f}\n",
                get_role_name(options.role), worker_count, best.feed_count,
                kFeedRate.to_mbps() * static_cast<double>(best.feed_count) / 1000, best.timely_packets,

@@ -46,10 +46,10 @@ def measure_large_feed(mbps: float, feed_count: int, archive_count: int) -> list
         record |= {"publish_status": publisher.wait(), "publish_exit_s": time.monotonic() - stop_s}
         if archive_count > 0:
             replay = run.start_client("replay", "-")
-            checker = run.start_process("stream_probe", "check", "-", *stream.get_arguments(), stdin=replay.stdout)
+            arguments = ["check-recording", "-", *stream.get_arguments()]
+            checker = run.start_process("stream_probe", *arguments, stdin=replay.stdout)
+            record["replay_lost"] = json.loads(checker.communicate()[0])["lost"]
             record["replay_status"] = replay.wait()
-            time.sleep(1)
-            record["replay_lost"] = stop_and_read_report(checker)["lost"]
         lab.communicate()
         report = json.loads(report_path.read_text())
         others = {"others_owed": report["packets"]["owed"], "others_missed": report["packets"]["missed"]}

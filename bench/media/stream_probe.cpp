@@ -46,6 +46,14 @@ Result<> check_stream(const StreamSchedule& schedule, const std::string& url) {
       });
 }
 
+// A recording has no packet boundaries, and no useful arrival times.
+void check_recording(const StreamSchedule& schedule) {
+  StreamChecker checker(schedule);
+  std::array<uint8_t, kPayloadBytes> payload;
+  while (std::fread(payload.data(), payload.size(), 1, stdin) == 1) checker.add_packet(Instant{}, payload);
+  checker.print_report();
+}
+
 }  // namespace
 }  // namespace feedrelay::bench
 
@@ -55,13 +63,17 @@ int main(int argument_count, char** arguments) {
   StreamSchedule schedule;
   std::string action;
   std::string url;
-  program.add_option("ACTION", action)->check(CLI::IsMember({"send", "check"}))->required();
-  program.add_option("URL", url)->required();
+  program.add_option("ACTION", action)->check(CLI::IsMember({"send", "check", "check-recording"}))->required();
+  program.add_option("URL", url, "check-recording reads the standard input")->required();
   int64_t burst_us = 250;
   program.add_option("--burst-us", burst_us, "Pause between two bursts of the sender")->capture_default_str();
   schedule.add_options(program);
   CLI11_PARSE(program, argument_count, arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("probe"));
+  if (action == "check-recording") {
+    check_recording(schedule);
+    return 0;
+  }
   const feedrelay::Result<> result =
       action == "send" ? send_stream(schedule, std::chrono::microseconds(burst_us), url) : check_stream(schedule, url);
   if (!result) spdlog::error("{}", result.error().message);

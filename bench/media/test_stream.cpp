@@ -12,7 +12,6 @@ namespace feedrelay::bench {
 namespace {
 
 // The index, the send time, then bytes that depend on both.
-constexpr size_t kPayloadBytes = 1316;
 constexpr size_t kHeaderBytes = 16;
 constexpr uint64_t kMaxIndex = 100'000'000;
 constexpr Duration kTolerance = 20ms;

@@ -11,6 +11,8 @@
 
 namespace feedrelay::bench {
 
+inline constexpr size_t kPayloadBytes = 1316;
+
 struct StreamSchedule {
   double start_s = 0;  // On the monotonic clock.
   double mbps = 27.5;
