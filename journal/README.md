@@ -91,6 +91,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Certificates and their verification](credentials.md)
 - [Edges that join with a token](join-tokens.md)
 - [Telling everybody of a revocation](revocation.md)
+- [Changing rights on air](amendments.md)
 - [Limits of grants and revocation that remain](rights-limits.md)
 - [Reloading a subscriber's profile](profile-reload.md)
 - [Changing outputs while on air](live-outputs.md)

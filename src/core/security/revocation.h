@@ -33,6 +33,7 @@ struct Revocation {
   Buffer amendment;
 
   bool is_amendment() const { return !amendment.empty(); }
+  bool changes_state() const { return amendment.empty() && srt_grant.empty(); }
   Buffer encode_signed_bytes() const;
   // The serial, or a text that is no serial. A name has one subject for its revocations and one for its suspensions,
   // because a revocation does not cover the certificates that follow it.

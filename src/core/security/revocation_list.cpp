@@ -5,14 +5,14 @@
 namespace feedrelay {
 namespace {
 
-uint64_t get_digest_term(const Revocation& entry) { return load_integer<uint64_t>(entry.signature.data()); }
-
 std::string_view describe_kind(const Revocation& entry) {
   if (entry.is_amendment()) return "amendment";
   return entry.srt_grant.empty() ? "revocation" : "SRT grant";
 }
 
 }  // namespace
+
+uint64_t get_entry_id(const Revocation& entry) { return load_integer<uint64_t>(entry.signature.data()); }
 
 Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
   Result<> result;
@@ -38,14 +38,17 @@ Result<> RevocationList::add_entries(std::span<const Revocation> entries) {
 void RevocationList::append_entry(const Revocation& entry) {
   const std::string subject = entry.get_subject();
   if (const auto index = indexes_.find(subject); index != indexes_.end()) {
-    digest_ -= get_digest_term(*std::exchange(log_[index->second], nullptr));
-    node_indexes_.erase(index->second);
+    const uint64_t superseded_id = get_entry_id(*std::exchange(log_[index->second], nullptr));
+    digest_ -= superseded_id;
+    id_indexes_.erase(superseded_id);
+    state_indexes_.erase(index->second);
   }
-  if (entry.concerns_node) node_indexes_.insert(log_.size());
+  id_indexes_[get_entry_id(entry)] = log_.size();
+  if (entry.changes_state()) state_indexes_.insert(log_.size());
   // One in the format of a later release is passed on, but not applied.
   if (std::optional<Rights> rights = decode_rights(entry.amendment))
     amendments_[entry.serial] = std::make_shared<const Rights>(std::move(*rights));
-  digest_ += get_digest_term(entry);
+  digest_ += get_entry_id(entry);
   current_entries_.add_entry(entry);
   has_node_name_entry_ |= entry.concerns_node && !entry.name.empty();
   indexes_[subject] = log_.size();
@@ -110,7 +113,7 @@ RevocationList::Changes RevocationList::get_changes(size_t first_index) const {
   for (const Revocation* const entry : std::span(log_).subspan(first_index)) {
     if (entry == nullptr) continue;
     if (entry->is_amendment()) changes.amended_serials.insert(entry->serial);
-    changes.has_state_change |= !entry->is_amendment() && entry->srt_grant.empty();
+    changes.has_state_change |= entry->changes_state();
   }
   return changes;
 }
@@ -140,32 +143,61 @@ RevocationList::Snapshot RevocationList::get_snapshot() const {
   return snapshot;
 }
 
-size_t RevocationList::find_selected_end(SequenceRange range, const Identity& peer) const {
-  if (peer.is_node) {
-    while (range.end > range.begin && log_.at(range.end - 1) == nullptr) --range.end;
-    return range.end;
-  }
-  size_t end = range.begin;
-  if (const auto later = node_indexes_.lower_bound(range.end); later != node_indexes_.begin())
-    end = std::max(end, *std::prev(later) + 1);
-  if (const auto own = indexes_.find(format_amendment_subject(peer.serial));
-      own != indexes_.end() && own->second < range.end)
-    end = std::max(end, own->second + 1);
-  return end;
-}
-
 std::vector<Revocation> RevocationList::take_last_entries(SequenceRange& range, size_t max_bytes,
-                                                          const Identity& peer) const {
+                                                          bool selects_nodes_only,
+                                                          const std::string& client_serial) const {
   const std::lock_guard lock(mutex_);
+  const auto own = indexes_.find(format_amendment_subject(client_serial));
+  const auto skip_unselected = [&] {
+    const auto later = state_indexes_.lower_bound(range.end);
+    const size_t own_end = own != indexes_.end() && own->second < range.end ? own->second + 1 : 0;
+    range.end = std::max({range.begin, own_end, later != state_indexes_.begin() ? *std::prev(later) + 1 : 0});
+  };
   std::vector<Revocation> entries;
   Buffer bytes;
-  for (; (range.end = find_selected_end(range, peer)) > range.begin; --range.end) {
-    const Revocation* const entry = log_.at(range.end - 1);
-    MessageWriter{bytes}(*entry);
+  for (skip_unselected(); range.end > range.begin; --range.end, skip_unselected()) {
+    const Revocation& entry = *log_.at(range.end - 1);
+    if (selects_nodes_only && !entry.concerns_node && entry.changes_state()) continue;
+    MessageWriter{bytes}(entry);
     if (bytes.size() > max_bytes && !entries.empty()) break;
-    entries.push_back(*entry);
+    entries.push_back(entry);
   }
   return entries;
+}
+
+std::vector<RevocationList::OfferedEntry> RevocationList::select_offers(const RangeSet& candidates, size_t max_count,
+                                                                        size_t max_bytes, RangeSet& skipped) const {
+  // A signature, a serial, a name and the headers of a datagram.
+  constexpr size_t kEntryOverheadBytes = 170;
+  const std::lock_guard lock(mutex_);
+  std::vector<OfferedEntry> offers;
+  size_t byte_count = 0;
+  const std::vector<SequenceRange>& ranges = candidates.get_ranges();
+  for (auto range = ranges.rbegin(); range != ranges.rend(); ++range) {
+    for (size_t index = range->end; index-- > range->begin;) {
+      if (offers.size() >= max_count || byte_count >= max_bytes) return offers;
+      const Revocation* const entry = log_.at(index);
+      if (entry == nullptr || entry->changes_state()) {
+        skipped.add({index, index + 1});
+        continue;
+      }
+      offers.push_back(
+          {index, get_entry_id(*entry), kEntryOverheadBytes + entry->amendment.size() + entry->srt_grant.size()});
+      byte_count += offers.back().byte_count;
+    }
+  }
+  return offers;
+}
+
+std::optional<size_t> RevocationList::find_index(uint64_t entry_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto index = id_indexes_.find(entry_id);
+  return index != id_indexes_.end() ? std::optional(index->second) : std::nullopt;
+}
+
+std::optional<Revocation> RevocationList::find_entry_at(size_t index) const {
+  const std::lock_guard lock(mutex_);
+  return log_.at(index) != nullptr ? std::optional(*log_[index]) : std::nullopt;
 }
 
 void RevocationList::record_storage_result(size_t snapshot_size, bool is_stored) {

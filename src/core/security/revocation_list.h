@@ -15,11 +15,15 @@
 
 #include "core/base/error.h"
 #include "core/base/ids.h"
-#include "core/security/bulk_transfer_board.h"
+#include "core/base/range_set.h"
+#include "core/security/entry_exchange.h"
 #include "core/security/revocation.h"
 #include "core/security/rights.h"
 
 namespace feedrelay {
+
+// Identifies a verified entry among those of one network.
+uint64_t get_entry_id(const Revocation& entry);
 
 // An append-only log, so that a peer's progress is a set of indexes. Thread-safe.
 class RevocationList {
@@ -38,6 +42,12 @@ class RevocationList {
     size_t size = 0;  // Of the log.
     bool has_state_change = false;
     std::set<std::string> amended_serials;
+  };
+
+  struct OfferedEntry {
+    size_t index = 0;
+    uint64_t id = 0;
+    size_t byte_count = 0;
   };
 
   explicit RevocationList(std::shared_ptr<EVP_PKEY> authority_key) : authority_key_(std::move(authority_key)) {}
@@ -66,9 +76,17 @@ class RevocationList {
   Digest get_digest() const;
   Snapshot get_snapshot() const;
   // Returns the last current entries of `range` that fit `max_bytes`, and shortens `range` by those it has examined.
-  // A client gets only the entries of nodes, and its own amendment.
-  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, const Identity& peer) const;
-  BulkTransferBoard& get_transfers() { return transfers_; }
+  // It selects only entries that change a state, and the amendment of `client_serial`.
+  std::vector<Revocation> take_last_entries(SequenceRange& range, size_t max_bytes, bool selects_nodes_only,
+                                            const std::string& client_serial) const;
+  // Returns the last current entries of `candidates` that change no state, until one of the limits is reached. Adds the
+  // other indexes that it has examined to `skipped`.
+  std::vector<OfferedEntry> select_offers(const RangeSet& candidates, size_t max_count, size_t max_bytes,
+                                          RangeSet& skipped) const;
+  // Both nullopt once the entry is superseded.
+  std::optional<size_t> find_index(uint64_t entry_id) const;
+  std::optional<Revocation> find_entry_at(size_t index) const;
+  EntryExchange& get_exchange() { return exchange_; }
 
   // `listener` is called on each thread that has added an entry. It has to store a snapshot and to call
   // record_storage_result. Set it before other threads use the list. Without one, every entry counts as stored.
@@ -84,15 +102,14 @@ class RevocationList {
  private:
   void append_entry(const Revocation& entry);
   StorageState get_index_state(size_t index) const;
-  // The index after the last entry of `range` that `peer` is sent, or range.begin.
-  size_t find_selected_end(SequenceRange range, const Identity& peer) const;
 
   const std::shared_ptr<EVP_PKEY> authority_key_;
   mutable std::mutex mutex_;
   RevocationSet current_entries_;
   std::vector<const Revocation*> log_;     // Into `current_entries_`. Null once the entry is superseded.
   std::map<std::string, size_t> indexes_;  // Into `log_`, by subject.
-  std::set<size_t> node_indexes_;          // Of the current entries that concern a node.
+  std::map<uint64_t, size_t> id_indexes_;  // The same, by get_entry_id.
+  std::set<size_t> state_indexes_;         // Of the current entries that change a state.
   std::map<std::string, std::shared_ptr<const Rights>> amendments_;  // By serial.
   std::atomic<size_t> size_ = 0;
   uint64_t digest_ = 0;
@@ -101,7 +118,7 @@ class RevocationList {
   std::set<std::string> source_names_;
   std::map<std::string, Identity> node_identities_;  // By serial.
   bool has_node_name_entry_ = false;
-  BulkTransferBoard transfers_;
+  EntryExchange exchange_;
   std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
 };
 

@@ -1,6 +1,7 @@
 // What the two ends of a connection tell each other, in control datagrams that no handler sees.
 #pragma once
 
+#include "core/security/entry_exchange.h"
 #include "core/security/revocation.h"
 #include "core/wire/codec.h"
 #include "transport/connection/connection.h"
@@ -107,10 +108,9 @@ struct RevocationFrame {
   SequenceRange range;
   bool is_last = false;  // The peer has acknowledged all the rest of the list.
   std::vector<Revocation> entries;
-  bool is_bulk = false;  // See revocation_sender.h.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(range, is_last, entries, is_bulk);
+    visit(range, is_last, entries);
   }
 };
 
@@ -119,11 +119,9 @@ struct RevocationAcknowledgementFrame {
   SequenceRange range;
   bool is_last = false;
   uint64_t digest = 0;  // Of the list of this frame's sender.
-  bool had_new_entry = false;
-  bool has_other_source = false;  // Another peer's bulk transfer to this frame's sender is in progress.
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(range, is_last, digest, had_new_entry, has_other_source);
+    visit(range, is_last, digest);
   }
 };
 
@@ -153,7 +151,39 @@ struct RevocationAnswerFrame {
   }
 };
 
-// Of one of the four frames above.
+// The next three are those of entry_offerer.h. `digest` is that of the sender's list.
+struct EntryOfferFrame {
+  static constexpr uint8_t kType = 21;
+  uint32_t number = 0;
+  uint64_t digest = 0;
+  std::vector<uint64_t> entry_ids;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(number, digest, entry_ids);
+  }
+};
+
+struct EntryReplyFrame {
+  static constexpr uint8_t kType = 22;
+  uint32_t number = 0;
+  uint64_t digest = 0;
+  std::vector<OfferReply> replies;  // One for each offered entry.
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(number, digest, replies);
+  }
+};
+
+struct EntryFrame {
+  static constexpr uint8_t kType = 23;
+  Revocation entry;
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(entry);
+  }
+};
+
+// Of a frame from RevocationFrame on.
 struct FramePart {
   static constexpr uint8_t kType = 20;
   uint64_t frame_hash = 0;

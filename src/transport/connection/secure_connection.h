@@ -14,6 +14,7 @@
 #include "transport/connection/connection_table.h"
 #include "transport/connection/datagram_parts.h"
 #include "transport/connection/dial_handshake.h"
+#include "transport/connection/entry_offerer.h"
 #include "transport/connection/frame_assembler.h"
 #include "transport/connection/handshake_acceptor.h"
 #include "transport/connection/media_tags.h"
@@ -76,7 +77,8 @@ class SecureConnection final : public Connection {
   void start_handshake(Instant now) override;
   void extend_idle_timeout() override { has_long_idle_timeout_ = true; }
   bool has_delivered_revocations() const override {
-    return is_established() && revocation_sender_.is_up_to_date(get_revocations());
+    return is_established() && revocation_sender_.is_up_to_date(get_revocations()) &&
+           (!entry_offerer_ || entry_offerer_->is_up_to_date(get_revocations()));
   }
   void send_revocation_query(const RevocationQueryFrame& query) override;
   void close(CloseReason reason) override;
@@ -147,7 +149,10 @@ class SecureConnection final : public Connection {
 
   Instant poll_revocations(Instant now);
   // Returns false if `frame` is of another type.
-  void send_revocation_frame(Buffer frame, bool is_bulk);
+  void send_revocation_frame(Buffer frame);
+  // Null unless both ends are nodes or the operator.
+  EntryOfferer* find_entry_offerer();
+  bool receive_offer_frame(Instant now, Bytes frame);
   bool receive_revocation_frame(Instant now, Bytes frame);
   void receive_revocations(Instant now, const RevocationFrame& frame);
   void answer_revocation_query(Instant now, const RevocationQueryFrame& query);
@@ -186,6 +191,7 @@ class SecureConnection final : public Connection {
   Identity peer_;
   std::unique_ptr<Identity> issuer_;  // As in Resumption.
   RevocationSender revocation_sender_;
+  std::unique_ptr<EntryOfferer> entry_offerer_;
   std::unique_ptr<FrameAssembler> frame_assembler_;  // Null until a part arrives.
   std::unique_ptr<PartJoiner> part_joiner_;
   // Null until media input is enabled.

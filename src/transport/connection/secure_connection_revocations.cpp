@@ -5,19 +5,50 @@
 namespace feedrelay {
 
 Instant SecureConnection::poll_revocations(Instant now) {
-  for (Buffer& frame : revocation_sender_.poll(now, get_revocations(), peer_))
-    send_revocation_frame(std::move(frame), revocation_sender_.is_bulk());
-  return revocation_sender_.get_deadline();
+  RevocationList& list = get_revocations();
+  for (Buffer& frame : revocation_sender_.poll(now, list, get_environment().credentials.get_identity(), peer_))
+    send_revocation_frame(std::move(frame));
+  EntryOfferer* const offerer = peer_.is_node && list.get_size() > 0 ? find_entry_offerer() : nullptr;
+  if (offerer == nullptr) return revocation_sender_.get_deadline();
+  if (const std::optional<Buffer> offer = offerer->poll(now, list)) send_frames_once({&*offer, 1});
+  return std::min(revocation_sender_.get_deadline(), offerer->get_deadline());
 }
 
-void SecureConnection::send_revocation_frame(Buffer frame, bool is_bulk) {
-  const std::vector<Buffer> parts = split_frame(std::move(frame));
-  if (is_bulk) return send_frames_once(parts);
-  for (const Buffer& part : parts) send_frame_on_all_paths(part);
+EntryOfferer* SecureConnection::find_entry_offerer() {
+  const auto is_trusted = [](const Identity& identity) { return identity.is_node || is_operator(identity); };
+  if (!entry_offerer_ && is_trusted(peer_) && is_trusted(get_environment().credentials.get_identity()))
+    entry_offerer_ = std::make_unique<EntryOfferer>();
+  return entry_offerer_.get();
+}
+
+bool SecureConnection::receive_offer_frame(Instant now, Bytes frame) {
+  RevocationList& list = get_revocations();
+  if (const auto offer = decode_message<EntryOfferFrame>(frame); offer && find_entry_offerer() != nullptr) {
+    send_frames_once(std::array{encode_message(entry_offerer_->answer_offer(now, *offer, list, peer_))});
+  } else if (const auto reply = decode_message<EntryReplyFrame>(frame); reply && entry_offerer_) {
+    std::vector<Buffer> parts;
+    for (Buffer& entry : entry_offerer_->receive_reply(now, *reply, list))
+      std::ranges::move(split_frame(std::move(entry)), std::back_inserter(parts));
+    if (!parts.empty()) send_frames_once(parts);
+    table_.set_deadline(local_id_, now);
+  } else if (const auto delivery = decode_message<EntryFrame>(frame)) {
+    if (list.add_entries({&delivery->entry, 1})) {
+      list.get_exchange().record_delivery(now, get_entry_id(delivery->entry));
+    } else {
+      fail(now, CloseReason::kUntrusted);
+    }
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SecureConnection::send_revocation_frame(Buffer frame) {
+  for (const Buffer& part : split_frame(std::move(frame))) send_frame_on_all_paths(part);
 }
 
 void SecureConnection::send_revocation_query(const RevocationQueryFrame& query) {
-  send_revocation_frame(encode_message(query), false);
+  send_revocation_frame(encode_message(query));
 }
 
 bool SecureConnection::receive_revocation_frame(Instant now, Bytes frame) {
@@ -31,31 +62,26 @@ bool SecureConnection::receive_revocation_frame(Instant now, Bytes frame) {
   if (const auto revocations = decode_message<RevocationFrame>(frame)) {
     receive_revocations(now, *revocations);
   } else if (const auto acknowledgement = decode_message<RevocationAcknowledgementFrame>(frame)) {
-    revocation_sender_.receive_acknowledgement(now, *acknowledgement, get_revocations(), peer_);
+    revocation_sender_.receive_acknowledgement(*acknowledgement, get_revocations());
     table_.set_deadline(local_id_, now);
   } else if (const auto query = decode_message<RevocationQueryFrame>(frame)) {
     if (get_environment().credentials.get_identity().is_node) answer_revocation_query(now, *query);
   } else if (const auto answer = decode_message<RevocationAnswerFrame>(frame)) {
     handler_->on_revocation_answer(now, *answer);
   } else {
-    return false;
+    return receive_offer_frame(now, frame);
   }
   return true;
 }
 
 void SecureConnection::receive_revocations(Instant now, const RevocationFrame& frame) {
   RevocationList& list = get_revocations();
-  const size_t previous_size = list.get_size();
   if (!list.add_entries(frame.entries)) return fail(now, CloseReason::kUntrusted);
   if (frame.is_last && !get_environment().credentials.get_identity().is_node) list.add_source(peer_.name);
-  const bool had_new_entry = list.get_size() > previous_size;
-  if (frame.is_bulk && had_new_entry) list.get_transfers().record_delivery(now, peer_.serial);
   // A client presents its own amendment before its first request.
   list.apply_amendment(peer_);
-  send_revocation_frame(
-      encode_message(RevocationAcknowledgementFrame{frame.range, frame.is_last, list.get_digest().value, had_new_entry,
-                                                    list.get_transfers().has_source_other_than(now, peer_.serial)}),
-      frame.is_bulk);
+  send_frame_on_all_paths(
+      encode_message(RevocationAcknowledgementFrame{frame.range, frame.is_last, list.get_digest().value}));
 }
 
 void SecureConnection::answer_revocation_query(Instant now, const RevocationQueryFrame& query) {
@@ -73,7 +99,7 @@ void SecureConnection::answer_revocation_query(Instant now, const RevocationQuer
   }
   // A holder's rights are confidential.
   if (answer.entry && answer.entry->is_amendment() && !is_operator(peer_)) return;
-  send_revocation_frame(encode_message(answer), false);
+  send_revocation_frame(encode_message(answer));
 }
 
 }  // namespace feedrelay

@@ -116,7 +116,21 @@ TEST_F(AmendmentTest, TheLargestAmendmentsPassALossyPathWithASmallMtu) {
   EXPECT_TRUE(network.run_until([&] { return get_list(second_node).get_size() == 20; }, 12s));
 }
 
-TEST_F(AmendmentTest, ANodeWithFourSourcesReceivesAnImportAboutOnce) {
+TEST_F(AmendmentTest, TheExchangeEndsAlthoughTheOperatorKeepsAnOlderAmendment) {
+  const WallTime expiry = kTestStartWallTime + 1h;
+  TestEndpoint command(network, {make_test_address(6)},
+                       issue_credentials({.name = "operator", .expiry = expiry, .issue_time = expiry}));
+  add_entry(command, sign_rights(client, make_rights("old"), 1));
+  add_entry(server, sign_rights(client, make_rights("new"), 2));
+  const RecordingHandler& dialler = command.dial(server);
+  network.run_for(1s);
+  EXPECT_TRUE(dialler.connection->has_delivered_revocations());
+  const size_t datagram_count = network.history.size();
+  network.run_for(10s);
+  EXPECT_EQ(network.history.size(), datagram_count);
+}
+
+TEST_F(AmendmentTest, ANodeWithFourSourcesReceivesAnImportOnce) {
   constexpr size_t kEntryCount = 500;
   std::vector<Revocation> entries;
   for (uint64_t index = 0; index < kEntryCount; ++index)
@@ -130,9 +144,11 @@ TEST_F(AmendmentTest, ANodeWithFourSourcesReceivesAnImportAboutOnce) {
   }
   network.run_for(3s);
   EXPECT_EQ(get_list(second_node).get_size(), kEntryCount);
-  const auto is_entry = [](const SentDatagram& datagram) { return datagram.bytes.size() > 300; };
-  // Each direction of each connection starts with 16 frames, which are sent twice.
-  EXPECT_LT(std::ranges::count_if(network.history, is_entry), kEntryCount + 8 * 50);
+  const size_t entry_bytes = encode_message(EntryFrame{entries[0]}).size() + kControlOverheadBytes;
+  const auto is_entry = [&](const SentDatagram& datagram) {
+    return datagram.get_type() == DatagramType::kControl && datagram.bytes.size() == entry_bytes;
+  };
+  EXPECT_EQ(std::ranges::count_if(network.history, is_entry), kEntryCount);
 }
 
 }  // namespace
