@@ -31,6 +31,7 @@ class InputRecorder final : public InputListener {
   void on_loss(Instant /*now*/, uint64_t count) override { lost_count += count; }
   void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) override { ++unknown_loss_count; }
   void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
+  Duration get_read_interval() const override { return read_interval; }
 
   Input& get_input() { return *input_; }
   // Returns false after `timeout`.
@@ -45,6 +46,7 @@ class InputRecorder final : public InputListener {
     return run_until([&] { return payloads.size() >= count; });
   }
 
+  Duration read_interval = kMinReadInterval;
   std::vector<Buffer> payloads;
   std::vector<Instant> arrival_times;
   std::vector<size_t> overflow_indexes;  // Of the payloads that follow an overflow.

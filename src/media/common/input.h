@@ -9,6 +9,8 @@
 
 namespace feedrelay {
 
+inline constexpr Duration kMinReadInterval = 1ms;
+
 // Called on the loop's thread. It must outlive the input, and must not destroy the input.
 class InputListener {
  public:
@@ -23,6 +25,9 @@ class InputListener {
   virtual void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) {}
   // The end of a file, or an error. A network peer that disconnects is neither: it may return.
   virtual void on_end(Instant now, const Result<>& result) = 0;
+  // While datagrams keep coming, they may be read at this interval instead of one per wake-up. Their arrival times stay
+  // exact. It is below kInputReadTimeout.
+  virtual Duration get_read_interval() const { return kMinReadInterval; }
 };
 
 class Input {

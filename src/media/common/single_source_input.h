@@ -26,6 +26,7 @@ class SingleSourceInput final : public Input, public InputListener {
   void on_packets(Instant now, InputPackets packets) override;
   void on_discard(Instant now, uint64_t count, const std::string& reason) override;
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
+  Duration get_read_interval() const override { return listener_.get_read_interval(); }
 
  private:
   Instant deliver_packets(Instant now, InputPackets packets);

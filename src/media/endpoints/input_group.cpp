@@ -17,6 +17,10 @@ constexpr Duration kStallCheckInterval = 20ms;
 constexpr Duration kReceiveDelayMargin = 100ms;
 // The part of the delay that is reserved for the input timeout and the delivery of the backup's packets.
 constexpr Duration kFailoverMargin = 500ms;
+// A wake-up costs as much as a dozen datagrams. What is unread at a SIGKILL is lost, so it is shorter than the spool's
+// commit interval.
+constexpr Duration kMaxReadInterval = 5ms;
+constexpr int kReadsPerDelay = 500;
 
 Result<> check_options(const InputGroupOptions& options) {
   const std::vector<Url>& urls = options.urls;
@@ -85,6 +89,8 @@ Instant InputGroup::get_unread_time() const {
 void InputGroup::close_inputs() { members_.clear(); }
 
 Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
+  // A merge and a switch compare two inputs by the clock.
+  if (healths_.size() == 1) read_interval_ = std::clamp(delay / kReadsPerDelay, kMinReadInterval, kMaxReadInterval);
   const Duration stall_duration = now - std::min(now, poll_time_);
   poll_time_ = has_healthy_input() ? now + kStallCheckInterval : kNever;
   Instant deadline = poll_time_;

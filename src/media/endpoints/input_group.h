@@ -83,6 +83,7 @@ class InputGroup {
       group.losses_.add_unknown_loss(reason);
     }
     void on_end(Instant now, const Result<>& result) override;
+    Duration get_read_interval() const override { return group.read_interval_; }
     void detect_restart(const RtpHeader& header);
 
     InputGroup& group;
@@ -114,6 +115,7 @@ class InputGroup {
   std::optional<InputSwitcher> switcher_;  // Either this one or the next.
   std::optional<RtpMerger> merger_;
   uint64_t switch_count_ = 0;
+  Duration read_interval_ = kMinReadInterval;
   Instant poll_time_ = kNever;  // By when take_packets is called again, unless this process stalls.
   std::list<Member> members_;
 };

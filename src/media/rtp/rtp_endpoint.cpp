@@ -53,6 +53,7 @@ class PayloadFilterInput final : public Input, public InputListener {
     listener_.on_discard(now, count, reason);
   }
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
+  Duration get_read_interval() const override { return listener_.get_read_interval(); }
 
  private:
   // Returns the filter's deadline.
@@ -112,6 +113,7 @@ class RtpInput final : public Input, public InputListener {
     listener_.on_discard(now, count, reason);
   }
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
+  Duration get_read_interval() const override { return listener_.get_read_interval(); }
 
  private:
   bool identify_source(Instant now, InputPacket& datagram) {
@@ -125,7 +127,7 @@ class RtpInput final : public Input, public InputListener {
     return packet.has_value();
   }
 
-  // Returns the deadline of the next hole.
+  // Returns when to give up the next hole: after a packet that has filled it in time has been read.
   Instant deliver_packets(Instant now, InputPackets packets) {
     if (const uint64_t count = buffer_.take_stray_count(); count > 0)
       on_discard(now, count, "the RTP input received sequence numbers that do not fit the stream");
@@ -134,7 +136,8 @@ class RtpInput final : public Input, public InputListener {
       if (packet.follows_overflow) overflow_time_ = kNever;
     }
     if (!packets.empty()) listener_.on_packets(now, std::move(packets));
-    return buffer_.get_deadline();
+    const Instant deadline = buffer_.get_deadline();
+    return deadline == kNever ? kNever : deadline + get_read_interval();
   }
 
   InputListener& listener_;

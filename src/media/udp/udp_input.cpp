@@ -30,8 +30,6 @@ constexpr size_t kBatchSize = 32;
 // Above the largest payload with any RTP header, so that a datagram that is cut to this size is still refused.
 constexpr size_t kSlotBytes = 9216;
 constexpr size_t kMaxDatagramsPerPass = 512;
-// While datagrams keep coming, they are read at this interval instead of one per wake-up. Their timestamps stay exact.
-constexpr Duration kReadInterval = 1ms;
 
 struct StampedDatagram {
   WallTime timestamp;
@@ -162,7 +160,7 @@ class UdpInput final : public Input {
     drain_time_ = now;
     if (has_large_queue_ && read_count_ != std::exchange(polled_count_, read_count_)) {
       watchers_.clear();
-      return now + kReadInterval;
+      return now + listener_.get_read_interval();
     }
     for (size_t index = watchers_.size(); index < sockets_.size(); ++index) {
       watchers_.emplace_back(loop_, sockets_[index].get_descriptor(),
