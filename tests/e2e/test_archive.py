@@ -298,7 +298,10 @@ def test_deleting_needs_the_authority_and_no_archives_key(network, recording):
     authority_path = (network.directory / "authority.toml").rename(network.directory / "moved.toml")
     assert "authority" in run_feedrelay(*command, expected_status=2).stderr
     authority_path.rename(network.directory / "authority.toml")
-    shutil.rmtree(network.directory / "keys")
+    # The running gateways write beside their keys, so the directory cannot be removed.
+    for path in [*(network.directory / "keys").glob("*.toml")]:
+        path.unlink()
+    assert not any(path.is_file() for path in (network.directory / "keys").iterdir())
     run_feedrelay(*command)
     assert recording.replay_bytes() == b"".join(recording.payloads[100:])
 
