@@ -29,6 +29,8 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [An impaired gateway on narrow paths](gateway-withdrawal.md)
 - [The end of an outage](outage-recovery.md)
 - [Copies between gateways and edges](fan-out.md)
+- [What a fault adds to the backbone of eight regions](eight-regions.md)
+- [Dormant edges in place of cells](dormant-edges.md)
 - [Sites: several feeds on one short queue](sites.md)
 - [Shedding load](overload.md)
 - [Telling a full uplink from policed sites](uplink-experiment.md)
