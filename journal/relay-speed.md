@@ -51,6 +51,7 @@ A GMAC of a packet takes 67 ns and SHA-256 about 500. But a keyed hash is comput
 - Towards a subscriber it stays SHA-256, so no subscriber has a key that is valid for another. An edge hashes a packet when it first sends it, which also fills the 16 lanes.
 - It costs elsewhere. An edge computes both, and with one worker took 4% more in one pair of runs. A gateway with more than about seven node peers per feed hashes more than before (computed).
   A simulation of the two regions took 9.8 s in place of 8.4, because it no longer shares one digest among all hops.
+- Without the vector AES instructions a GMAC takes 250 ns. In a profile of `many-feeds.toml` on such a host it was 22% of a gateway, about what SHA-256 would be, and 9% of an edge, which is a loss.
 - One hash key for all nodes would save the sender's GMAC, 7% of a gateway (computed). Nodes share no secret, so it was not built.
 
 ### Wake-ups
@@ -79,7 +80,7 @@ So it applies only where a link may spend 2% on tag lists.
 
 ## What is left
 
-An edge's send of 45 packets takes 13.9 µs, of which 9.6 are in the kernel: three system calls, four atomic operations for each of 15 pages, the route, and the receiver's queue and wake-up.
+An edge's send of 43 packets takes 13.9 µs, of which 9.6 are in the kernel: three system calls, four atomic operations for each of 15 pages, the route, and the receiver's queue and wake-up.
 `udp_roofline` took 7.8 µs for 47, with warm caches and receivers that it need not wake. So an edge reaches about half of it in the steady state, and without any code of its own it would reach about 75%.
 The copying send of Linux 6.1 takes 360 ns per packet against 320. Without GRO the roofline took 930 ns and an edge 1,770, nearly all of it in the receivers' part of the kernel.
 
