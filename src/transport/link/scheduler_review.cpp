@@ -136,6 +136,9 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
 void Scheduler::set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time, uint64_t last_reference_site) {
   uplink_cut_time_ = cut_time;
   const bool was_experiment = std::exchange(is_uplink_experiment_, is_experiment);
+  // What the worker has sent under a refuted limit says nothing about its capacity.
+  if (was_experiment && !is_experiment && !is_uplink_measured_)
+    meter_.record_poll(now, LoadMeter::Backlog::kNone, tick_period_);
   if (!policy_.is_last_hop || !(is_experiment || was_experiment)) return;
   std::vector<std::tuple<bool, ServiceRank, uint64_t>> order;
   for (const auto& [id, link] : links_)
@@ -189,6 +192,7 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
     // The peers beyond the region may all share one path.
     const bool has_own_path = policy_.is_last_hop || link->is_regional_;
     LinkLoss& loss = uplink_sample_.links.emplace_back(link->loss_);
+    loss.is_limited = link->paths_.get_best_path().has_limited_credit(uplink_sample_.time);
     loss.site = has_own_path ? hash_site(link->connection_) : 0;
   }
   const auto is_lossy = [](const LinkLoss& loss) { return loss.lost_packets > kCongestionLoss * loss.sent_packets; };

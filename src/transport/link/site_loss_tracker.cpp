@@ -25,6 +25,7 @@ constexpr Duration kSiteRetention = 1min;
 constexpr double kMinReportedPackets = 4;
 // Fewer pass a policer by chance.
 constexpr double kMinRecoveryPackets = 12;
+constexpr Duration kLimitMemory = 2500ms;
 // The keys are hashes, so this selects a quarter of the sites.
 constexpr uint64_t kLastCommonReferenceSite = UINT64_MAX / 4;
 
@@ -84,6 +85,7 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
     Site& site = sites_.try_emplace(link.site, Site{.mean_loss = reference_loss_}).first->second;
     if (site.service_time != now) site.current = {};
     site.service_time = now;
+    if (link.is_limited) site.limit_time = now;
     add_packets(site.current, link);
   }
   std::erase_if(sites_, [&](const auto& entry) { return now - entry.second.service_time > kSiteRetention; });
@@ -105,14 +107,21 @@ void SiteLossTracker::choose_reference_sites(Instant now) {
 void SiteLossTracker::review_reference_sites(Instant now, Summary& summary) {
   for (auto& [key, site] : sites_) {
     if (key > last_reference_site_) break;
-    if (!site.has_evidence(now) || !site.had_loss) continue;
+    // A site that limits its own rate changes its loss by itself.
+    if (!site.has_evidence(now) || !site.had_loss || now - site.limit_time < kLimitMemory) continue;
     if (compute_loss(site.current) > kCongestionLoss) {
       summary.has_relapsed_site |= site.has_recovered;
-    } else if (site.current.reported_packets >= kMinRecoveryPackets &&
+    } else if (site.current.reported_packets >= std::max(kMinRecoveryPackets, site.current.sent_packets / 2) &&
                site.current.delivered_bytes >= site.current.required_bytes) {
       summary.has_recovered_site = site.has_recovered = true;
     }
   }
+}
+
+bool SiteLossTracker::has_common_reference() const { return last_reference_site_ == kLastCommonReferenceSite; }
+
+void SiteLossTracker::forget_recovery() {
+  for (auto& [key, site] : sites_) site.has_recovered = false;
 }
 
 void SiteLossTracker::classify_sites(Instant now) {

@@ -18,6 +18,7 @@ struct LinkLoss {
   // While the link had a backlog, since an experiment's last cut: what has arrived, and what its feeds' rates ask for.
   double delivered_bytes = 0;
   double required_bytes = 0;
+  bool is_limited = false;  // By the peer's credit.
 };
 
 // Over a second or two, a full uplink drops the same fraction at every site. A site that loses far more than the best
@@ -40,12 +41,16 @@ class SiteLossTracker {
   // An experiment serves the reference sites, those up to this key, in full. They are the same on all edges, so that
   // no edge relieves a last mile that another one observes. The range grows only if none of them has loss.
   uint64_t get_last_reference_site() const { return last_reference_site_; }
+  bool has_common_reference() const;
+  // The reference sites have to recover again before they can relapse.
+  void forget_recovery();
 
  private:
   struct Site {
     LinkLoss current{};
     double mean_loss = 0;  // Over the last windows in which the site was served.
     Instant service_time = kLongAgo;
+    Instant limit_time = kLongAgo;  // Of the last link with is_limited.
     bool is_weak = false;
     bool had_loss = false;  // When the experiment began.
     bool has_recovered = false;

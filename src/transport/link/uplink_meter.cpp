@@ -29,6 +29,8 @@ constexpr double kMinDeliveryRatio = 0.7;
 constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
+constexpr Duration kFailureMemory = 1min;
+constexpr int kMaxFailureCount = 4;
 constexpr double kForeignLossNoise = 1.5;
 // Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
 // rate, and faster as that measurement ages.
@@ -114,6 +116,7 @@ void UplinkMeter::review_cut(Instant now, const Measurement& measurement) {
     lift_limit();
   } else if (measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio) {
     // The media has ended, or the sites limit their own rates.
+    record_failure(now);
     lift_limit();
   } else if (now - cut_time_ > kMaxRecoveryTime) {
     attribute_loss_to_sites(now);
@@ -134,15 +137,28 @@ void UplinkMeter::review_relapse(Instant now, const Measurement& measurement) {
     limit_ = std::exchange(candidate_rate_, {});
     cut_time_ = now;
     settle_time_ = kWindow / 4 + measurement.round_trip;
-    confirm_limit();
+    sites_.forget_recovery();
+    // Other edges may be pausing a reference site that only this one has chosen.
+    const int doubt_count = count_recent_failures(now) + (sites_.has_common_reference() ? 0 : 1);
+    if (++pass_count_ > doubt_count) confirm_limit();
   } else if (now - cut_time_ > kMaxRelapseTime) {
+    record_failure(now);
     lift_limit();
   }
 }
 
+int UplinkMeter::count_recent_failures(Instant now) const {
+  return now - failure_time_ < kFailureMemory ? failure_count_ : 0;
+}
+
+void UplinkMeter::record_failure(Instant now) {
+  failure_count_ = std::min(count_recent_failures(now) + (is_confirmed() ? 0 : 1), kMaxFailureCount);
+  failure_time_ = now;
+}
+
 void UplinkMeter::confirm_limit() {
   cut_count_ = 0;
-  foreign_loss_expiry_ = kLongAgo;
+  foreign_loss_expiry_ = failure_time_ = kLongAgo;
   confirmed_rate_ = limit_;
   ++confirmation_count_;
 }
@@ -174,6 +190,7 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 void UplinkMeter::attribute_loss_to_sites(Instant now) {
   foreign_loss_memory_ =
       has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory) : kMinForeignLossMemory;
+  record_failure(now);
   foreign_loss_ = max_loss_;
   foreign_loss_expiry_ = now + foreign_loss_memory_;
   lift_limit();
@@ -197,6 +214,7 @@ void UplinkMeter::lift_limit() {
   if (cut_count_ > 0) settle_time_ = kWindow;
   limit_ = kUnlimitedRate;
   cut_count_ = 0;
+  pass_count_ = 0;
   confirmed_rate_ = candidate_rate_ = {};
 }
 

@@ -77,6 +77,8 @@ class UplinkMeter {
   void start_relapse_test(Instant now, const Measurement& measurement);
   void review_relapse(Instant now, const Measurement& measurement);
   void confirm_limit();
+  int count_recent_failures(Instant now) const;
+  void record_failure(Instant now);
   void review_cut(Instant now, const Measurement& measurement);
   void attribute_loss_to_sites(Instant now);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
@@ -93,6 +95,7 @@ class UplinkMeter {
   double max_loss_ = 0;
   DataRate delivery_rate_;  // After the previous cut. 0 if that is unknown.
   int cut_count_ = 0;
+  int pass_count_ = 0;       // Recoveries with a relapse.
   DataRate candidate_rate_;  // The limit that has ended the loss, while a higher one tests whether the loss returns.
   Instant cut_time_ = kLongAgo;
   // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that
@@ -100,6 +103,10 @@ class UplinkMeter {
   std::array<DataRate, 2> loss_free_rates_{kUnlimitedRate, kUnlimitedRate};
   DataRate confirmed_rate_;  // The limit that last ended the loss.
   uint64_t confirmation_count_ = 0;
+  // A last mile's load varies by itself, so one of many experiments passes by chance. Each that has failed recently
+  // makes the next one repeat its test once more.
+  int failure_count_ = 0;
+  Instant failure_time_ = kLongAgo;
   double foreign_loss_ = 0;  // That an experiment has not ended.
   Duration foreign_loss_memory_{};
   Instant foreign_loss_expiry_ = kLongAgo;

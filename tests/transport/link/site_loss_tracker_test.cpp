@@ -55,6 +55,15 @@ TEST_F(SiteLossTrackerTest, ASiteRecoversOnlyWithTheWholeRateOfAllOfItsLinks) {
   EXPECT_TRUE(run_windows(1, {0.5, 0, 0, 0}).has_relapsed_site);
 }
 
+TEST_F(SiteLossTrackerTest, ASiteThatLimitsItsOwnRateDoesNotRecover) {
+  run_windows(1, {0.5, 0.5, 0.5, 0.5});
+  LinkLoss link{.sent_packets = 100, .reported_packets = 100, .is_limited = true};
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
+  link.is_limited = false;
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
+  EXPECT_TRUE(tracker_.update(now_ += 3s, std::vector{link}, true).has_recovered_site);
+}
+
 TEST_F(SiteLossTrackerTest, LossAtEverySiteCountsAgainAtWeakSites) {
   run_windows(20, {0, 0, 0.2, 0.2, 0.2});
   EXPECT_NEAR(run_windows(5, {0.4, 0.4, 0.4, 0.4, 0.4}).common_loss, 0.4, 1e-9);
