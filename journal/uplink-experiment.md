@@ -71,6 +71,22 @@ Policers just below a slow feed's rate may still pass the test by chance: it res
 - Comparing with the feed's measured rate: false confirmations in a fifth of the runs of `most-sites-policed`, all after the feed's end.
 - Hashing the certificate's serial: simulations were no longer deterministic, because serials are random.
 
+## Sites on several edges
+
+A run on [separate machines](namespaces.md) had a false confirmation that no scenario above could show: few sites, each with eight feeds on three edges.
+There a reference site's load changes by itself, as it suspends feeds and other edges send less. Of 48 such simulations, these had an edge that declared an overload:
+
+| Each row adds to those above it | |
+|---|---|
+| The design above | 20 |
+| Each failed experiment of the last minute asks for one more recovery and relapse | 11 |
+| A site that limits its own rate by credit is no evidence | 3 |
+| A reference site that is not common to all edges needs two passes, and a refuted limit ends the worker's busy period | 1 |
+| A recovery needs reports on half of the site's packets | 0, and 1 of 48 with fresh seeds |
+
+With the first three changes and one that was dropped, the 280 short uplinks failed 71 times and missed 88,152 packets. They were not run on the final rule.
+An edge cannot hold a site's other traffic constant. The site could report its total rate, which would remove that guess.
+
 ## Not solved
 
 - With a delay of 1.5 s, the experiment can outlast the slack.
