@@ -60,7 +60,10 @@ Result<> InputGroup::open_inputs(EventLoop& loop) {
     const Result<> opened = retry_while_port_is_in_use([&] {
       return open_input(url, loop, member).map([&](std::unique_ptr<Input> input) { member.input = std::move(input); });
     });
-    if (!opened) return tl::unexpected(opened.error().add_context("--input " + url.to_string()));
+    if (!opened) {
+      members_.pop_back();
+      return tl::unexpected(opened.error().add_context("--input " + url.to_string()));
+    }
     if (options_.urls.size() > 1) member.input->allow_restart();
   }
   return {};
