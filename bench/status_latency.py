@@ -36,9 +36,10 @@ def get_host(index: int) -> str:
 
 
 def format_config(nodes: list[tuple[str, str, int]], feed_count: int) -> str:
+    """The bitrate is low, because each relay allocates memory for all declared feeds at its start."""
     text = ""
     for index in range(feed_count):
-        text += f'[[feeds]]\nname = "feed-{index}"\nvenue = "venue-{index % VENUE_COUNT}"\nbitrate_mbps = 27.5\n'
+        text += f'[[feeds]]\nname = "feed-{index}"\nvenue = "venue-{index % VENUE_COUNT}"\nbitrate_mbps = 0.1\n'
     for index, (name, role, region) in enumerate(nodes):
         host = get_host(index)
         text += f'[[nodes]]\nname = "{name}"\nrole = "{role}"\nregion = "region-{region}"\nworkers = 1\n'
