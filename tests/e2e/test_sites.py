@@ -50,6 +50,8 @@ def test_outputs_survive_a_stalled_output_a_failed_output_and_a_refused_feed(net
         for output in outputs:
             output.wait_for_packets(100)
         wait_until(lambda: count_subscribers(network) == 2, "the edges serve each feed once")
+        thread_names = [path.read_text() for path in Path(f"/proc/{network.processes['site'].pid}/task").glob("*/comm")]
+        assert thread_names.count("watchdog\n") == 1, "the feeds share one releasing thread"
         assert network.stop_process("site") == 1
 
     events = read_events(events_path)
