@@ -56,6 +56,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Page faults on a virtual machine](page-faults.md)
 - [What each change gained in density](density-gains.md)
 - [The CPU cost of a short delay](short-delay-cpu.md)
+- [One thread for a site's feeds](shared-release-threads.md)
 - [How finely `subscribe` keeps the input's spacing](output-granularity.md)
 
 ## Publishers and equipment

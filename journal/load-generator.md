@@ -45,6 +45,45 @@ on the state of a subscription. So the load generator is about half as fast as `
 With [ticks](edge-ticks.md), the wheel, prefetching, and rings that insert, retain and expire packets in runs, the load
 generator takes about 540 ns a packet in `peak-load.toml`. Receiving and comparing the bytes alone takes 260.
 
+## Cache misses
+
+One load thread with 600 subscriptions of three full-rate feeds took 390 ns a packet on an AMD EPYC: 30% in the kernel, 11% in the CRC-64 that
+had replaced `memcmp`, and the rest in no function above 3%. The hot instructions were the first loads from a subscription's objects. Such a miss
+takes about 200 ns, so one in each release is 1% of the total. The loops over packets were not the cost.
+
+The host's other load changed the time per packet by up to a third between runs. The kernel's work is the same in each variant, so its share of the
+profile measures the rest. One run each, of 19 to 25 million packets, with none missed:
+
+| Change | Kernel's share | Gain by itself (computed) |
+|---|---|---|
+| None | 29.8% | |
+| `memcmp` again, which is also stricter | 30.8% | 3% |
+| Runs in the delay queue, 8 bytes for a packet in place of 24; one poll for a subscription's consecutive batches; sockets read in the order of their sources | 32.2% | 4% |
+| A `SubscriptionHeap` for each subscriber, prefetched as a whole (25 kB) before a batch | 35.3% | 9% |
+| A third stage of prefetches before a release, and the whole heap before a review | 35.2% | None. It halved `release_due_packets`, and the prefetches took that time |
+| Mixed payload sizes: bundles are opened before the link's delay, not after it. With the product's linear sort | 22.5 to 35.6% | 37% |
+
+Three alternating rounds of these variants ran beside a full build. They admitted 259 to 600 subscriptions and took 456 to 787 ns, which shows nothing.
+
+All changes together, on 32 vCPUs without AVX-512, with the same product on both sides: `full-surge.toml` cut to 5,000 subscriptions and 16 s. The time includes start-up and handshakes.
+
+| | ns per packet | Admitted | Missed | Million packets checked |
+|---|---|---|---|---|
+| Before | 1,098 / 1,439 / 878 | 4,065 / 2,228 / 5,000 | 0 / 3,365,383 / 0 | 136 / 86 / 175 |
+| After | 763 / 1,058 / 774 | 5,000 / 4,094 / 5,000 | 0 / 0 / 0 | 176 / 146 / 175 |
+
+The first two runs before the change had 29 and 148 s of waiting for the host's CPUs. The runs that admitted everybody show a gain of 12%, far from the goal of half.
+One run of `site-surge.toml` then admitted 96.8% and missed 495,081 of 1,212 million packets. Near its peak the load threads took about 12 cores: 37% in the kernel,
+of which the copy is 16, and 12% in `memcmp`. Those cannot shrink while every byte is received and compared, so halving the rest again would save a quarter.
+
+| Not adopted | Why |
+|---|---|
+| XXH3, or CRC-32C | 26 and 30 ns for a packet in the cache, against 32 for CRC-64 and 17 for `memcmp`. In the load generator `memcmp` takes 35 to 41 |
+| One GRO batch for each `recvmmsg`, to keep the buffer in the cache | Within the noise |
+| A ring entry for each run | Not built. All of the ring's functions take 7%, and a release is already one call for each frame |
+| Leaving datagrams in their socket for the link's delay | Not built. Rate limits that links share would see time go back, and copying senders would get cold pages |
+| Running each subscriber ahead by its link's delay | Not built. The checker would no longer read the true time of a release |
+
 ## What failed
 
 - **Giving every thread all slow feeds,** to spread a burst of handshakes for one. Each thread then hashed and decrypted

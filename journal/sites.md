@@ -36,4 +36,5 @@ per queue length left 2.9% (access overhead 1.091), and 5.0% (1.116) when some o
 
 Each distinct feed has its own `Subscriber`, socket and thread, so it costs what a separate process did, and makes its own
 handshake. One thread for all feeds would put every handshake in front of the other feeds' releases; that was not measured.
+The feeds have since moved to [shared threads](shared-release-threads.md).
 Real-time priority starts at acceptance, because the first handshakes can hold a core for 20 ms.
