@@ -34,7 +34,7 @@ The figures are from the disabled test of `tests/lab/simulate/import_test.cpp`.
 |---|---|
 | The revocations' own rounds: 32 frames, and back to one after any loss | Not run. By arithmetic at least 62 round trips across an ocean, and each edge would get four copies and send up to four back |
 | Push with a sliding window. The receiver names one source at a time, and a sender has 48 slots | Passed with 30 nodes and 200 holders, in 2.3 s. At full size 222 of 954 edges were complete after 10 s, and the slowest had 197 entries |
-| Offer IDs, and send what is requested (chosen) | Every node after 6.7 s. Each entry reaches a node once |
+| Offer IDs, and send what is requested (chosen) | Every node after 6.8 s. Each entry reaches a node once |
 
 The wrong guess was that a node's source would be a fast one. A gateway that was itself being fed slowly kept its edges, and a
 sender that took over began with entries that the node already had, which looked like an echo and paused it. The small test

@@ -12,7 +12,16 @@ import pytest
 from host_stalls import assert_no_gap
 from live_feed import PACKET_BYTES, Subscription
 from local_network import FEEDRELAY, describe_profile, read_events, run_feedrelay, wait_until
-from media_tools import FRAME_RATE, UdpPlayer, UdpRecorder, decode_frames, encode_clip, find_run, split_bytes
+from media_tools import (
+    FRAME_RATE,
+    UdpPlayer,
+    UdpRecorder,
+    decode_frames,
+    encode_clip,
+    find_free_port,
+    find_run,
+    split_bytes,
+)
 from srt_network import enable_srt, grant_urls, read_client_totals, start_decoder, start_publisher
 from test_rights import HOLDER_OPTIONS, copy_operator_directory
 
@@ -187,6 +196,31 @@ def test_amendments_outlast_restarts_reach_a_stopped_node_and_bind_a_publisher(n
     run_feedrelay("revoke", "--config", config_path, "late")
     assert late.wait_for_refusal() == "certificate_revoked"
     assert "is revoked" in amend(older_config_path, "late", "--priority", "4", expected_status=2).stderr
+
+
+def test_a_waiting_publisher_and_a_called_listener_follow_their_amendments(network):
+    enable_srt(network)
+    port, input_port = find_free_port(), find_free_port()
+    with open(network.config_path, "a") as config:
+        config.write(f'\n[[outputs]]\nclient = "radio"\nfeed = "feed-0"\nurls = ["srt://127.0.0.1:{port}"]\n')
+    network.start_nodes()
+    grant_urls(network, "radio", feeds="feed-1")
+    venue_path = network.grant_profile("venue", "--venue", "stadium", "--not-before", format_time(time.time() + 3600))
+    events_path = network.directory / "publisher.jsonl"
+    options = ["--profile", venue_path, "--input", f"udp://127.0.0.1:{input_port}", "--events", events_path]
+    network.start_process(
+        "publisher", "publish", "--feed", "feed-0", "--spool-dir", network.directory / "spool", *options
+    )
+    with UdpPlayer([b"0" * PACKET_BYTES], 0.005, input_port), UdpRecorder() as received:
+        decoder = start_decoder(network, "listener", "ffmpeg", f"srt://127.0.0.1:{port}?mode=listener", received.port)
+        wait_until(lambda: read_events(events_path, "refused"), "the publisher waits for its start")
+        amend(network.config_path, "venue", "--not-before", "now")
+        wait_until(lambda: read_events(events_path, "saved"), "its packets are saved")
+        assert received.datagrams == []
+        amend(network.config_path, "radio", "--add-feeds", "feed-0")
+        wait_until(lambda: len(received.datagrams) > 50, "the listener is on air")
+        amend(network.config_path, "radio", "--remove-feeds", "feed-0")
+        decoder.wait(timeout=5)
 
 
 def test_an_import_is_all_or_nothing_and_keeps_each_profile(network):
