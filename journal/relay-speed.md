@@ -8,7 +8,7 @@ The target was half the CPU time per packet received in ingests, gateways and ed
 ## Method
 
 Reduced scenarios under `feedrelay-lab run`, on three cores of a busy 32-vCPU AMD EPYC guest. Figures are nanoseconds per packet in a 5 s window of the steady state.
-The builds ran alternately, and no run missed a packet. The host's speed changed by up to 60% between runs, so the tables also give the ratio to a role that the change does not touch.
+The builds ran alternately, and no run of these four missed a packet. The host's speed changed by up to 60% between runs, so the tables also give the ratio to a role that the change does not touch.
 
 | Scenario | From | Size | Packets checked per run |
 |---|---|---|---|
@@ -52,6 +52,8 @@ A GMAC of a packet takes 67 ns and SHA-256 about 500. But a keyed hash is comput
 - It costs elsewhere. An edge computes both, and with one worker took 4% more in one pair of runs. A gateway with more than about seven node peers per feed hashes more than before (computed).
   A simulation of the two regions took 9.8 s in place of 8.4, because it no longer shares one digest among all hops.
 - Without the vector AES instructions a GMAC takes 250 ns. In a profile of `many-feeds.toml` on such a host it was 22% of a gateway, about what SHA-256 would be, and 9% of an edge, which is a loss.
+- `low-delay.toml` with 6 feeds gains little: ingests about 3% and gateways 5% against the emulator, and edges nothing. Beside a full build, 6 of 19 runs missed packets before the change and 6 of 19 after it, of 680,387 each.
+  Nearly all of those had a late load thread. The worst missed 1,478 before, and 19,221 after, which was not traced. It has not run on a quiet host.
 - One hash key for all nodes would save the sender's GMAC, 7% of a gateway (computed). Nodes share no secret, so it was not built.
 
 ### Wake-ups
