@@ -1,12 +1,14 @@
 #!/usr/bin/python3
 """Times `status`, `report` and the dashboard's requests on a large network of real processes, on loopback.
 
-The subscriptions exist only as delivery records. They fall silent at once, which is the views' most expensive case.
+The subscriptions exist only as delivery records, and no feed is on air, so the network view counts none of them.
+The default size needs about 30 GB of memory.
 """
 
 import argparse
 import json
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -61,8 +63,8 @@ def wait_for_subscriptions(host: str, count: int) -> None:
     deadline = time.monotonic() + 300
     while True:
         try:
-            view = json.loads(fetch_page(host, "/network"))
-            if view["subscriptions"] >= count:
+            report = json.loads(fetch_page(host, "/report"))
+            if sum(client["subscriptions"] for client in report["clients"]) >= count:
                 return
         except OSError:
             pass
@@ -88,6 +90,8 @@ def main() -> None:
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
+    # Ends the nodes too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     program = options.bin / "feedrelay"
     nodes = list_nodes(options.regions, options.edges_per_region)
     processes = {}
@@ -112,7 +116,7 @@ def main() -> None:
             hosts = [get_host(index) for index, node in enumerate(nodes) if node[1] == "gateway"]
             for host in hosts:
                 wait_for_subscriptions(host, options.subscriptions)
-            time.sleep(20)
+            time.sleep(5)
             start = int(time.time()) - 3600
             # After 5 s without a request, a gateway has to collect its view again.
             print_times("status", lambda: run_command("status"), 5)
