@@ -26,3 +26,16 @@ Three alternating runs of 1,337,540 packets:
 Two more runs beside other load missed 6,708 and 1,752. Before these changes the send call took 40% of the process's time, about 2 µs a
 packet, mostly to copy and to segment for a loopback receiver without GRO. A second thread would reorder packets, so this is a stated limit.
 At 600 Mbit/s, three runs missed 0 of 802,524 packets each.
+
+## One feed of 1.5 Gbit/s
+
+Through the real `publish`, with frames of 2,850 packets that are not MPEG-TS. No ring or window of the network broke.
+
+| What broke | Change | Effect |
+|---|---|---|
+| The publisher searched every byte for MPEG-TS sync bytes, twice: half of its time | `memchr` | 0.94 to 0.60 of a core; lost packets fell from 1,786,030 to 53,085 of 1,994,680, on five busy cores |
+| The input's socket held 0.1 s | It grows to 0.5 s of the declared bitrate | Not measured alone. A test stalls the reader for 0.2 s |
+| A frame had only the 18.5 ms after its slot to be written | A frame of more than 2,750 packets starts up to 10 ms early | With keyframes of 9,500 packets, 2,743 / 0 missed against 434 / 20,626. Host stalls make that inconclusive; both pass at 5,700 |
+| The archives' disk could not take 1.6 GB/s | None: the benchmark uses tmpfs | |
+
+The last run lost nothing, live or in the replay, beside 100 ordinary feeds.

@@ -39,3 +39,13 @@ shards gives shard 0 no feeds if it has a worker to spare. Edges do not: a small
   rank for the whole node, so the shard that lags most may get little relief.
 - The benchmark first failed at 100 feeds, because its epoch IDs collided, and then because one upstream thread
   makes fewer packets than a shard receives.
+- An edge with eight workers received nothing in time at 1,120 feeds or more. The sources shared its packet memory, which an
+  edge never reuses, so they got a process of their own. It then passed 440 feeds, and still failed at 1,240, with 11 of
+  24 CPU seconds used at every load. Untested guesses: the pool renews slabs under its mutex, or all feeds start on the
+  gateway that connects first, and overload the benchmark's source.
+
+## Results
+
+A gateway received 380, 720, 1,040 and 1,440 feeds with 1, 2, 4 and 8 workers. `many-feeds` still fails, because the whole host
+is full. Three runs, at successive commits, admitted 691, 1,291 and 989 of 1,500 subscriptions, and missed 8.4 of 67, 42 of 126
+and 15 of 94 million packets. No role has more than a quarter of the CPU time.
