@@ -56,12 +56,19 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   add(sum.uplink_seconds, to_seconds(std::min(uplink_time, interval)));
   // More repairs than those of a healthy path follow a burst of loss, and end. An uplink's capacity is its rate.
   const double repair_factor = 2 * uplink_time > interval ? 1 : kRepairFactor;
-  add(sum.sent_bytes,
-      std::max(sample.fresh_bytes - previous.fresh_bytes, (sample.sent_bytes - previous.sent_bytes) / repair_factor));
+  const double fresh_bytes = sample.fresh_bytes - previous.fresh_bytes;
+  const double sent_bytes = std::max(fresh_bytes, (sample.sent_bytes - previous.sent_bytes) / repair_factor);
+  add(sum.sent_bytes, sent_bytes);
   add(sum.received_bytes, sample.received_bytes - previous.received_bytes);
-  add(sum.slack_loss, previous.slack && sample.slack ? to_seconds(*previous.slack - *sample.slack) : 0);
+  // Slack is measured at the fresh packets, which wait while a link repairs an outage. That is no lack of CPU time.
+  const bool has_repair_time = repair_factor > 1 && sample.output_rate > DataRate{};
+  const Duration repair_time = has_repair_time ? sample.output_rate.get_duration(sent_bytes - fresh_bytes) : 0s;
+  const Duration slack_loss = previous.slack && sample.slack ? *previous.slack - *sample.slack : 0s;
+  const Duration explained_loss = std::clamp<Duration>(slack_loss, 0s, repair_time);
+  sum.explained_loss += explained_loss;
+  add(sum.slack_loss, to_seconds(slack_loss - explained_loss));
   add(sum.input_wait_growth, to_seconds(sample.input_wait - previous.input_wait));
-  if (sample.slack) lag_ = *sum.max_slack - *sample.slack;
+  if (sample.slack) lag_ = std::max<Duration>(*sum.max_slack - *sample.slack - sum.explained_loss, 0s);
   if (sum.duration < kMeasurementTime) return;
 
   // Shedding does not remove the input that waits, and each second of it costs the same slack as those before.

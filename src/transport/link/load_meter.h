@@ -55,6 +55,7 @@ class LoadMeter {
   struct Measurement {
     Duration duration{};
     std::optional<Duration> max_slack;
+    Duration explained_loss{};  // The slack that went to more repairs than a healthy path needs.
     // These decay.
     double seconds = 0;
     double uplink_seconds = 0;

@@ -16,7 +16,8 @@ class LoadMeterTest : public testing::Test {
   // Polls every millisecond, and sends `fraction` of the demand. The rest costs slack.
   void run_for(Duration duration, Backlog backlog, double fraction) {
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
-      sample_.fresh_bytes = sample_.sent_bytes += kDemand.get_bytes(1ms) * fraction;
+      sample_.fresh_bytes += kDemand.get_bytes(1ms) * fraction;
+      sample_.sent_bytes += kDemand.get_bytes(1ms) * (fraction + repair_fraction_);
       sample_.received_bytes += sample_.input_rate.get_bytes(1ms) * input_fraction_;
       *sample_.slack -= scale_duration(1ms, 1 - fraction);
       sample_.input_wait += scale_duration(1ms, 1 - input_fraction_);
@@ -29,6 +30,7 @@ class LoadMeterTest : public testing::Test {
   Instant now_{1h};
   LoadMeter::Sample sample_{.output_rate = kDemand, .slack = 1800ms, .max_lag = 4 * kTickPeriod};
   double input_fraction_ = 1;
+  double repair_fraction_ = 0;  // Of the demand, in addition to the fresh packets.
 };
 
 TEST_F(LoadMeterTest, MeasuresTheServedFractionAfter300Milliseconds) {
@@ -86,6 +88,12 @@ TEST_F(LoadMeterTest, AnUpstreamsLagIsNoOverload) {
   run_for(5s, Backlog::kNone, 0.5);
   EXPECT_GE(meter_.get_served_fraction(), 1);
   EXPECT_FALSE(meter_.is_at_floor());
+}
+
+TEST_F(LoadMeterTest, RepairsOfAnOutageAreNoLag) {
+  repair_fraction_ = 1.5;
+  run_for(1s, Backlog::kCpu, 0);
+  EXPECT_LT(meter_.get_lag(), kTickPeriod);
 }
 
 TEST_F(LoadMeterTest, ReceivedFeedsArePartOfTheCapacity) {
