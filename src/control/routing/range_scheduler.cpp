@@ -237,7 +237,9 @@ void RangeScheduler::update(Instant now, std::span<const Candidate> candidates, 
   update_usual_margin(now);
   const Duration margin = is_live ? feed_.get_first_missing_slot(now) - now : get_delay();
   if (std::exchange(feed_version_, feed_.get_version()) != feed_.get_version()) {
-    if (now - std::exchange(arrival_time_, now) > get_delay() && margin == 0s) record_resumption(now);
+    // An outage further upstream, which has used up the margin or will have during the catch-up on a narrow link.
+    const Duration silence = now - std::exchange(arrival_time_, now);
+    if (silence > get_delay() / 5 && margin < get_delay() * 2 / 5) record_resumption(now);
   }
   backoff_.update(now, margin < get_delay() / 3 && now - arrival_time_ < get_delay() && !is_overloaded, get_delay());
   is_late_ = is_live && margin < get_late_margin();

@@ -41,6 +41,8 @@ bool RangeScheduler::may_share_last_mile_fault(const Review& review, const Sourc
     return false;
   // The edge itself reports a fault that its siblings do not share.
   if (current->get_fault_penalty() >= current->link_penalty + kFailingPenalty) return false;
+  // The catch-up after an outage fills the queue of a narrow last mile, which delays the repairs from any edge.
+  if (review.now - resume_time_ < 2 * get_delay() && current->state.has_queue && other.state.has_queue) return true;
   return !other.is_tested() || other.state.has_lossy_train ||
          other.link_penalty >= (review.margin < usual_margin_ * 2 / 5 ? kFailedPenalty : kSuspectPenalty);
 }

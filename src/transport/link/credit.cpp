@@ -14,6 +14,8 @@ Duration get_target_delay(Duration delay) { return std::max<Duration>(delay / 40
 
 // In target delays. A limit begins above the jitter of a healthy path, and above a keyframe's time on a narrow one.
 constexpr int kEntryFactor = 5;
+// Each round waits in the queue, so a limit begins earlier if the feeds lack the time for this many.
+constexpr int kRepairRoundCount = 7;
 // In target delays: for how long the rate is averaged, and a limit outlasts its queue.
 constexpr int kMemoryFactor = 5;
 
@@ -75,8 +77,9 @@ void CreditIssuer::receive_progress(Instant now, const LinkProgress& progress, c
   const Duration own_delay = context.queue_delay - foreign_delay_;
   // A site would take a longer route for its own queue.
   const int entry_factor = context.site_rate < kUnlimitedRate && !is_draining_ ? 1 : kEntryFactor;
-  if (!probe_ && (is_probe_due || (has_media && own_delay > entry_factor * target)))
-    probe_ = {now, context.queue_delay};
+  const Duration entry_delay =
+      std::min(entry_factor * target, std::max(2 * target, (context.delay - context.lag) / kRepairRoundCount));
+  if (!probe_ && (is_probe_due || (has_media && own_delay > entry_delay))) probe_ = {now, context.queue_delay};
   const bool is_recurrence = has_media && now - queue_time_ < context.delay && own_delay > 2 * target;
   if (!probe_ && (is_recurrence || (is_draining_ && own_delay > target / 2))) queue_time_ = now;
   if (context.demand == DataRate{}) probe_.reset();

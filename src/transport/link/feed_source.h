@@ -34,6 +34,7 @@ struct SourceState {
   bool has_lossy_train = false;    // The train arrived at a sufficient rate, but with heavy loss on every path.
   bool is_held_down = false;       // It has recovered only recently.
   bool has_spare_capacity = true;  // Its paths have room for a second copy of their load.
+  bool has_queue = false;          // Its messages have recently waited on their way.
   bool has_backlog = false;        // The upstream is catching up with this feed.
 };
 

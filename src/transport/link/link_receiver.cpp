@@ -172,6 +172,7 @@ SourceState LinkReceiver::get_state(Instant now, const Feed& feed) const {
           .has_lossy_train = train == TestResult::kPassed && train_.is_lossy(),
           .is_held_down = is_held_down,
           .has_spare_capacity = !is_narrow() && train_.has_spare_capacity(feed.get_wire_rate()),
+          .has_queue = now - queue_time_ < 2 * timeout,
           .has_backlog = pull != nullptr && pull->has_backlog()};
 }
 
@@ -458,6 +459,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
   measure_path(now, path_index, *progress);
   if (is_first_part) issue_credit(now, path, *progress);
+  if (get_inbound_queue_delay() > get_failure_timeout(delay_) / 4) queue_time_ = now;
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, kMaxProgressInterval);
   has_news_ |= std::exchange(condition_, progress->condition) != progress->condition;
   has_news_ |= std::exchange(has_gateway_shortage_, progress->has_gateway_shortage) != progress->has_gateway_shortage;

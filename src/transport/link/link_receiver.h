@@ -184,6 +184,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   bool is_throttled_ = false;
   bool is_dormant_ = false;
   bool is_receiver_limited_ = false;
+  Instant queue_time_ = kLongAgo;  // When a progress message last showed a queue on every path.
   bool has_news_ = false;
   size_t pull_change_count_ = 0;
   uint32_t pull_count_ = 0;

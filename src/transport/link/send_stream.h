@@ -141,6 +141,7 @@ class SendStream {
   Instant held_slot_ = kNever;  // The packets from it on wait for max_margin_.
   Instant request_time_;
   Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
+  Instant lag_start_ = kNever;     // Since when the peer has been late while this end had its packets and its reports.
   Instant last_horizon_ = kLongAgo;
   std::optional<KeyframeInterval> skipped_;  // Until the peer knows the epoch.
   absl::InlinedVector<EpochState, 1> states_;
