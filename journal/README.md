@@ -119,4 +119,5 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [The lab's processes, addresses and fault injection](lab-processes.md)
 - [The load generator and the emulator](load-generator.md)
 - [The independent check](independent-check.md)
+- [Separate machines' failures on one machine](namespaces.md)
 - [Contradictions between the documents of 0.2.0](promise-contradictions.md)

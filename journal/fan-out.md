@@ -80,7 +80,7 @@ filled to their budget: 1,182 Mbit/s against a mean of 767 on 67 machines. An ed
 
 ## Earlier results of the independent check
 
-These runs used the machines that [docs/verification.md](../docs/verification.md#machines) describes. On `eba1931` the 300 s hold no longer
+These runs used the machines that [independent-check.md](independent-check.md#machines) describes. On `eba1931` the 300 s hold no longer
 collapsed, but edges still suspended capped subscribers, and single venues and clients still stayed behind. None of that has been reproduced in the simulator
 from those records.
 

@@ -315,4 +315,113 @@ machines, the tunnels open on demand, which would delay every failover.
 | 36 gateways, caps for 300 s | `ca59dc7` | The caps raised gateway input from 6.0 to 9.1 Gbit/s, and it fell back to 6.5. Collapse at 250 s |
 
 The step from 27 to 36 gateways restored the earlier size, so the longer survival is not the code's alone.
-[fan-out.md](fan-out.md) has the causes and changes, and docs/verification.md the last runs.
+[fan-out.md](fan-out.md) has the causes and changes, and the next section the last runs.
+
+## The runs on 256 machines
+
+**No run is free of violations, and the product causes some of them.** The network did not collapse in any of these runs, but single
+machines that fell behind stayed behind for seconds to minutes. Each row is one run on about 256 machines. There were
+[earlier runs](fan-out.md#earlier-results-of-the-independent-check).
+
+| Run | Commit | Feeds | Subscriptions | Packets on time | Missed | Late or early |
+|---|---|---|---|---|---|---|
+| Hold, clients capped for 300 s | `eba1931` | 64 of 20 to 35 Mbit/s | 1,500 | 1,240,478,234 | **54,772,946** | 1,639 |
+| Surge and random faults, 130 s | `eba1931` | The same | 150 to 1,500 | 398,381,027 | **11,791,709** | 682 |
+| Tenfold surge, 100 s | `40181fc`, an earlier build | 16 of 0.8 to 1.2 Mbit/s | 1,500 to 15,000 | 67,808,573 | 431,774 | 15,305 |
+
+In the first two runs, all 80,231,918 published packets were saved, and all 67 replays that had to be complete were. No packet was
+corrupt, repeated, out of order or unreported, and no process crashed. All 3,134 requests were accepted, but two of them released their first packet
+more than 10 s after the request.
+
+### Machines
+
+The machines are AMD EPYC virtual machines whose speeds differ by up to a factor of two, with a 1,500-byte MTU, in three
+regions 150 ms apart. Loss is 1, 2 and 3% between the pairs of regions, and 1% within one region. The delay is 2.5 s. Feed
+names follow their venue and camera, all feeds start within 1 s, and popularity follows Zipf's law.
+
+| Role | 1,500 subscriptions: count × cores | 15,000 subscriptions |
+|---|---|---|
+| Venue, with eight publishers | 8 × 5 | 2 × 2 |
+| Ingest | 16 × 3 | 4 × 1 |
+| Gateway | 36 × 4 | 12 × 2 |
+| Archive | 24 × 3 | 3 × 2 |
+| Edge | 54 × 4, `uplink_mbps = 1500` | 57 × 3, `uplink_mbps = 600` |
+| Client, with one process per subscription | 117 × 5 | 174 × 3 |
+
+Traffic passes through a tunnel that uses the machine's own cores. A machine sends 1.2 to 1.8 Gbit/s of large batches, and far
+less of small ones, so excess messages cost more than on real hardware. In each run the virtual CPUs of a few machines stall
+hundreds or thousands of times, against 21 times on the median client in the hold and 7 in the surge. Each machine has one address, so the two paths between
+regions are two ports. Nodes run with the units' command and priority, but as root and without systemd.
+
+### Hold with capped clients
+
+From 35 s, 21 client machines receive at most 70% of one copy of their feeds. Their own gaps in that time have no healthy path.
+
+| Violation | Packets | Cause |
+|---|---|---|
+| Missed on 112 machines in one venue's eight feeds, until 138 s; saved up to 102 s late; 111 late starts | 33,826,510; 1,189,399 | The venue's machine stalled 1,963 times, at about 94% of its CPU time. **The product** probably prolonged that: it sent 370 to 405 Mbit/s in place of 265. Once it had caught up, the same feeds took 39% |
+| Missed on ten machines, one of them for over five minutes | 19,884,058 | Their own receive path: 110 to 1,267 stalls each, and input fell below their feeds' bitrate while other machines received those feeds. **The product** may have prolonged that; see below |
+| Missed on eight capped machines after the caps ended | 1,044,955 | **The product** recovered too slowly. Four had not recovered when the run ended 17 s later. Two of those, with 662,956 packets, also stalled 502 and 4,982 times |
+| Missed on six machines | 17,423 | Their own: each within one delay after a measured stall |
+| Late, by up to 26 ms, on nine machines | 1,639 | Their own: each within 0.5 s of a measured stall |
+
+Apart from that venue's first 138 s, 94 of the 117 client machines missed no packet that had a healthy path. One request, on a machine that was behind, was queued
+with a false `edge_unreachable`. The checker also reported 40 incomplete records, because five venues were stopped after the end of the feeds
+but before their publishers had exited.
+
+**The edges' input was not flat, but it stopped rising.** It ended a third above its level before the caps, in an interval that includes the last joins.
+
+| Time, s | 20 to 35 | 50 to 65 | 110 to 125 | 155 to 170 | 215 to 230 | 275 to 290 | 320 to 335 |
+|---|---|---|---|---|---|---|---|
+| Edges' input, Gbit/s | 10.3 | 12.0 | 13.0 | 15.5 | 13.8 | 14.5 | 13.6 |
+| Gateways' input, Gbit/s | 8.5 | 8.8 | 8.7 | 9.2 | 8.4 | 7.7 | 7.1 |
+
+**Subscriptions were suspended wrongly.** No fault limited an edge's uplink, yet at least 17 edges declared an overload, 33 of 34 times as `uplink_saturated`.
+One of them also stalled 2,835 times.
+Of 2,012 suspensions, 1,952 hit capped machines and 51 hit machines that were behind. Nine hit two subscriptions on healthy machines. Those missed 51,959 packets
+meanwhile, which the first row includes, since both received the late venue's feeds. Edges also logged 3,772 false warnings of a small MTU, 98% of them about capped machines.
+
+### Surge and random faults
+
+150 subscriptions become 1,500 in 30 s, 1,000 of them on one feed in 2 s. The faults overlap at the peak:
+
+| Faults | Count |
+|---|---|
+| Partitions of paths, machines and regions: both ways; one way | 8; 6 |
+| Links with 40% loss; with a small MTU | 2; 3 |
+| Kills, of one or two nodes each; of a publisher; pauses | 14; 1; 8 |
+| Freezes of a tenth of the subscribers; wall clock steps; machines with clock drift | 1; 2; 247 |
+| Gateways throttled to 250 Mbit/s; edges throttled to 400 | 1; 2 |
+| Power loss on all archives; disks wiped; disks full | 1; 2; 3 |
+
+| Violation | Packets | Cause |
+|---|---|---|
+| Missed on three machines; late | 5,558,400; 669 | Their own: 2,530 to 5,705 stalls each |
+| Missed on five machines | 4,019,193 | Their own receive path: input fell below their feeds' bitrate with no burst before it. They stalled only 22 to 276 times, and **the product** may have prolonged it |
+| Missed on seven machines for 12 s or more, six of them after a region's partition | 2,180,314 | Probably **the product**: each fell behind as its input rose to catch up, to 390 to 556 Mbit/s. Six stalled at most 55 times |
+| Missed on 15 machines, for up to 0.5 s after the same partitions | 5,510 | **The product** recovered too slowly |
+| Missed on two machines; late | 28,292; 13 | Probably their own: about 210 stalls each, and 99% of the misses within one delay after a stall |
+
+The other 85 client machines have no violation. Four requests were queued with a false `edge_unreachable`, and one subscription started late, all on two
+of the stalling machines. There were 64 suspensions for `uplink_saturated`, all on four machines that were behind. Both the edges' and the gateways' input peaked
+at 11.9 Gbit/s, and fell again when the surge left.
+
+### Machines that stay behind
+
+In both runs, a client machine that fell behind typically received 200 to 370 Mbit/s of the 340 to 440 that its feeds need, and sent 3 to 5 Mbit/s in place of less than 1.
+Several had received over 450 Mbit/s before, so their capacity fell as the repair traffic rose. The record does not show how much of that is the tunnel's
+cost for small batches, and how much would occur on real hardware.
+
+### Surge to 15,000 subscriptions
+
+At the peak, one path, a tenth of the edges and one gateway of every region fail. 166 of the 174 client machines have no violation.
+Three reached 98% of their CPU time, and have all but 131 of the missed packets, and all late, early and wrongly answered ones.
+The checker's own clock was uncertain by up to 55 ms there. Each of the 131 lies in a measured stall. 15,006 of 15,020 requests were admitted.
+
+### Not checked
+
+- A second seed of either run; faults during the caps; 15,000 subscriptions on `eba1931`, or at a higher bitrate.
+- Standby publishers, backup encoders, the loss of a publisher's machine, draining, and the replacement of a machine.
+- Grants and revocation, and whether status, alerts and delivery records are true.
+- A region without room, the order of suspensions, relays that lose CPU time on schedule, and 3% loss on access links.
+- Counter wrap, replay of a time range, and several feeds in one `subscribe` process.

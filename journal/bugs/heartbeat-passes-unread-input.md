@@ -9,3 +9,6 @@
 **Fix.** For 100 ms after a stall of more than 500 ms, the heartbeat advances only to the last packet that has been read.
 
 **Test.** `SourceEpoch.TheHeartbeatDoesNotPassUnreadInputAfterAStall`.
+
+**Without a stall.** A publisher that was only short of CPU time did the same, and `signal_lost` came late. UDP and RTP inputs now tell the heartbeat while their sockets hold
+packets. SRT and RIST inputs do not. Test: `TheHeartbeatOfASlowProcessDoesNotPassUnreadInput`.
