@@ -52,6 +52,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [CPU time of protocol version 2](wake-ups.md)
 - [Sending without a copy](zero-copy.md)
 - [The CPU time of relays](relay-speed.md)
+- [The CPU time of publishers and archives](source-speed.md)
 - [Pages that a receiver on the same host still references](spliced-page-reuse.md)
 - [Page faults on a virtual machine](page-faults.md)
 - [What each change gained in density](density-gains.md)
