@@ -95,7 +95,7 @@ Raising the limit while links are cut, together with ignoring a starved link abo
 ## Fixed seeds that became expected failures
 
 - `joins-on-slow-gateways/1000001`: a lagging gateway opens a feed too slowly. 1 of 22 seeds fails, and none at 7e57dec.
-- `one-chain-narrow/1000002`: the known defect of the search, on another seed. 1 of 24 seeds fails at 7e57dec too.
+- `one-chain-narrow/1000002`: the known defect of the search, on another seed. 1 of 24 seeds fails at 7e57dec too. That seed passes since a change of the messages redrew its losses; the defect is not fixed.
 - `uplink-shortage/1000002`: two subscriptions resume late, because each displaces one that has just resumed on an edge
   whose limit is rising. 3 of 44 seeds fail, and 0 of 22 at 7e57dec. Forbidding displacement for 1 s after a rise fixed
   this seed, but then existing subscribers lost packets in a surge on an overstated uplink, so it was dropped. The
