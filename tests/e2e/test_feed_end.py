@@ -67,8 +67,12 @@ def test_packets_that_are_missed_just_before_the_end_are_a_gap(network, live_fee
     edges = [name for name, node in network.get_nodes().items() if node["role"] == "edge"]
     live_feed.is_silent = True
     if missed_count > 0:
+        # The subscriber may already have heard of packets that are in flight, and would report them as a gap.
+        wait_until(
+            lambda: live_feed.read_numbers()[-1] == len(live_feed.send_times) - 1, "every sent packet is released"
+        )
         for name in edges:
-            network.processes[name].kill()
+            network.stop_process(name, signal.SIGKILL)
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             for _ in range(missed_count):
                 sender.sendto(b"0" * PACKET_BYTES, (network.host, live_feed.input_port))
