@@ -122,3 +122,11 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [The independent check](independent-check.md)
 - [Separate machines' failures on one machine](namespaces.md)
 - [Contradictions between the documents of 0.2.0](promise-contradictions.md)
+
+## Mechanisms
+
+These describe how a part works, with its rules and constants, for those who change it.
+
+- [The link protocol: repair, paths, credit, scheduling and clocks](link-protocol.md)
+- [Connections: the handshake and its datagrams](connections.md)
+- [The bulk protocol of archives](bulk-protocol.md)

@@ -46,7 +46,7 @@ The rest of the relay's own time is cache misses, paid once per wake-up, message
 
 A GMAC of a packet takes 67 ns and SHA-256 about 500. But a keyed hash is computed for each link, at both ends, and the digest only once per node.
 
-- Towards a node, the digest inside the [tag](../docs/handshake.md#media-datagrams) is a GMAC with a key of that connection. Its result is encrypted, so it needs no nonce.
+- Towards a node, the digest inside the [tag](connections.md#media-datagrams) is a GMAC with a key of that connection. Its result is encrypted, so it needs no nonce.
   The epoch and sequence number would not do as one: a block's parity rows share them, and a publisher chooses them.
 - Towards a subscriber it stays SHA-256, so no subscriber has a key that is valid for another. An edge hashes a packet when it first sends it, which also fills the 16 lanes.
 - It costs elsewhere. An edge computes both, and with one worker took 4% more in one pair of runs. A gateway with more than about seven node peers per feed hashes more than before (computed).

@@ -1,4 +1,4 @@
-// The messages that bulk channels carry, as docs/formats/bulk-protocol.md describes them.
+// The messages that bulk channels carry, as journal/bulk-protocol.md describes them.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Format and AES-128-GCM protection of control datagrams. See docs/handshake.md.
+// Format and AES-128-GCM protection of control datagrams. See journal/connections.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Format of handshake and cookie datagrams, and the fragmentation of TLS flights. See docs/handshake.md.
+// Format of handshake and cookie datagrams, and the fragmentation of TLS flights. See journal/connections.md.
 #pragma once
 
 #include <optional>

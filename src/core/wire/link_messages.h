@@ -1,5 +1,5 @@
 // The messages of a link. Its sender reports progress on every path; its receiver answers with what it lacks.
-// Every message is complete in itself and may be lost. docs/protocol.md explains the exchange.
+// Every message is complete in itself and may be lost. journal/link-protocol.md explains the exchange.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The datagrams of a bulk channel, as docs/formats/bulk-protocol.md describes them.
+// The datagrams of a bulk channel, as journal/bulk-protocol.md describes them.
 #pragma once
 
 #include <optional>

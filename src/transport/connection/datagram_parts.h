@@ -1,5 +1,5 @@
 // Carries a media or control datagram that exceeds the path's MTU in parts, because many paths drop IP fragments.
-// docs/handshake.md has the format.
+// journal/connections.md has the format.
 #pragma once
 
 #include <deque>

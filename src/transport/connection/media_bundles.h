@@ -1,5 +1,5 @@
 // Only datagrams of one size share a UDP GSO send. A batch of mixed sizes is therefore packed into bundles of a few
-// sizes. docs/handshake.md has the format.
+// sizes. journal/connections.md has the format.
 #pragma once
 
 #include <vector>

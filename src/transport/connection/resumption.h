@@ -1,5 +1,5 @@
 // Resumption tickets: a pre-shared key for one dialler and one node, with a token from which that node recovers it.
-// A node issues them for itself, and a gateway for the edges that have given it a key. docs/handshake.md has the
+// A node issues them for itself, and a gateway for the edges that have given it a key. journal/connections.md has the
 // design.
 #pragma once
 

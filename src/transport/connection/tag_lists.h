@@ -1,6 +1,6 @@
 // A per-peer tag inside every datagram makes the kernel copy a batch once for each peer. A tag list is a control
 // frame that carries the tags of the packets behind it, so that they can leave straight from the packet memory.
-// docs/handshake.md has the format, and journal/zero-copy.md the measurements.
+// journal/connections.md has the format, and journal/zero-copy.md the measurements.
 #pragma once
 
 #include <array>

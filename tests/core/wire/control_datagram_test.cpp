@@ -67,7 +67,7 @@ TEST(ControlDatagramTest, ReorderingAcrossAKeyUpdateIsAccepted) {
   EXPECT_EQ(open_datagram(receiver, before), kPlaintext);
 }
 
-// Follows docs/handshake.md with a fresh OpenSSL context, so that a key that is never updated fails.
+// Follows journal/connections.md with a fresh OpenSSL context, so that a key that is never updated fails.
 TEST(ControlDatagramTest, KeyNonceAndAssociatedDataAreAsDocumented) {
   ControlCipher sender(kSecret);
   for (const uint64_t counter : {uint64_t{0}, uint64_t{1} << 22, (uint64_t{5} << 22) + 9}) {

@@ -1,7 +1,7 @@
 # Link protocol
 
-A link carries feeds one way over a [connection](handshake.md) of one to four paths. This page covers media datagrams
-and the messages that steer them. [admission.md](admission.md) and [archive.md](archive.md) cover the other messages.
+A link carries feeds one way over a [connection](connections.md) of one to four paths. This page covers media datagrams
+and the messages that steer them. [admission.md](../docs/admission.md) and [archive.md](../docs/archive.md) cover the other messages.
 
 ## Media datagram
 
@@ -12,14 +12,14 @@ One datagram carries one packet. Integers are little-endian.
 | 0 | 1 | `0x10`: media |
 | 1 | 1 | Worker index, always 0 |
 | 2 | 1 | Flags. Bit 0: keyframe. Bit 1: [parity row](#parity) |
-| 3 | 8 | Epoch ID. The top 16 bits are the offset of its [RTP sequence numbers](redundancy.md#at-the-decoder), the next 32 are random, and the low 16 derive from those and the feed's name |
+| 3 | 8 | Epoch ID. The top 16 bits are the offset of its [RTP sequence numbers](../docs/redundancy.md#at-the-decoder), the next 32 are random, and the low 16 derive from those and the feed's name |
 | 11 | 8 | Sequence number |
 | 19 | 8 | Timestamp: the publisher's UTC in nanoseconds |
 | 27 | 0–1,472 | Payload, encrypted by the publisher |
-| last 16 | 16 | Tag, which differs for each peer, or zeros behind a [tag list](handshake.md#tag-lists) |
+| last 16 | 16 | Tag, which differs for each peer, or zeros behind a [tag list](connections.md#tag-lists) |
 
 Header and tag take 43 bytes, so 1,316 bytes of payload make a 1,387-byte IPv4 packet. Everything before the tag is the
-same on every hop. [security.md](security.md) describes the keys.
+same on every hop. [security.md](../docs/security.md) describes the keys.
 
 ## Messages
 
@@ -31,7 +31,7 @@ Every message is complete in itself: none is acknowledged, and any may be lost.
 |---|---|---|---|
 | `0x01` | `LinkProgress` | Sender, on every path | Timestamps and counters of the path. For each pulled or queried feed: the sender's offer and backlog, the publisher's heartbeat and clock offset, new keys, [ended epochs](#epochs), the *settled* range, and the holes that the sender has itself |
 | `0x02` | `LinkReport` | Receiver | The echoed timestamps and counters, the [credit](#credit), and a request for a train. For each feed: the mode, the range of slots, the missing packets, and the number and best rank of the subscriptions behind it |
-| `0x03`, `0x04` | `PublishRequest`, `PublishReply` | Publisher, ingest | Every 250 ms: the feed, the current and previous epoch, and the times of the first packet, the last packet and the declared end. The reply has the verdict, delay and bitrate, the request's send time, the ingest's wall clock, and the position and age of the last packet of another publisher: this one continues its RTP sequence numbers, and starts after that payload. Requests also carry the publisher's [anchors](standby.md#without-a-standby), or a successor's probes. A publisher that was [replaced](standby.md#without-a-standby) gets its successor's first packet instead. With a [standby](standby.md#design) they are more frequent, and carry the term, checkpoints and the ingest's view |
+| `0x03`, `0x04` | `PublishRequest`, `PublishReply` | Publisher, ingest | Every 250 ms: the feed, the current and previous epoch, and the times of the first packet, the last packet and the declared end. The reply has the verdict, delay and bitrate, the request's send time, the ingest's wall clock, and the position and age of the last packet of another publisher: this one continues its RTP sequence numbers, and starts after that payload. Requests also carry the publisher's [anchors](../docs/standby.md#without-a-standby), or a successor's probes. A publisher that was [replaced](../docs/standby.md#without-a-standby) gets its successor's first packet instead. With a [standby](../docs/standby.md#design) they are more frequent, and carry the term, checkpoints and the ingest's view |
 | `0x3d`, `0x3e` | `CatalogRequest`, `CatalogReply` | Rights-holder, gateway | For `feedrelay feeds`: the feeds of the amended grant after a given name, as many as fit, with their states and windows |
 | `0x3f` | `IngestReport` | Ingest, through the gateways | The ingest's view. The gateway sends it to the venue's ingests, with its coverage if the feed has a standby, and with its last packet if the ingest has had none since its start. That ingest then gets its own last view back |
 | `0x05` | `LinkState` | Gateway | Its inbound links that are up, and their load, in independent parts of 64 links |
@@ -74,7 +74,7 @@ A relay that starts to pull a feed takes the delay from its upstream and slews t
 ## Queries and trains
 
 A query asks how well the sender obtains a feed, or could obtain it. A sender that lacks the feed queries its best upstream, and all of them
-if that one's answer is late. A subscriber needs a grant for a query, but no claim. [Routing](architecture.md#routing) describes the use of the answer, an *offer*:
+if that one's answer is late. A subscriber needs a grant for a query, but no claim. [Routing](../docs/architecture.md#routing) describes the use of the answer, an *offer*:
 
 | Field | Meaning |
 |---|---|
@@ -83,7 +83,7 @@ if that one's answer is late. A subscriber needs a grant for a query, but no cla
 | `round_trip_ms` | Of those links together |
 | `fetch_ms` | The part of it up to the first node that has the feed. 65,535 if a link on that part has no room for a duplicate |
 | `is_busy` | The sender, or the upstream that it depends on, has many late feeds or a full uplink. The receiver does not hedge |
-| `shortage` | CPU time or uplink, if a gateway or ingest of the chain has [shed](admission.md#overload) the feed. The receiver does not hedge |
+| `shortage` | CPU time or uplink, if a gateway or ingest of the chain has [shed](../docs/admission.md#overload) the feed. The receiver does not hedge |
 | `heartbeat_margin_ms` | Until the slot of the newest heartbeat that has reached the chain |
 
 A relay whose configuration lacks the feed, as after a rejected reload, answers another node's pull or query with no supply and a delay of 0.
@@ -123,7 +123,7 @@ full-size message. On the idle links to the edges of a region of about 40 or mor
 | Lossy | More than 16% loss | Only if the better paths cannot carry 1.15 times the feeds |
 | Congested | Queueing delay or jitter above slack / 24, at least 60 ms | The same |
 | Too slow | A round trip above twice the time to a fresh packet's slot | Last |
-| Small MTU | Five full-size probes in a row are lost while small ones pass | Only without another path, and then [in parts](handshake.md#path-mtu) |
+| Small MTU | Five full-size probes in a row are lost while small ones pass | Only without another path, and then [in parts](connections.md#path-mtu) |
 | Down | No echo for 3.5 progress intervals | None, unless no path is left. A gateway in another region gets no media after 300 ms of silence, or 600 ms with one path |
 
 A path ranks with the lossy ones if its round trip exceeds a healthy or damped path's by a third of the time to a fresh
@@ -217,12 +217,12 @@ A batch has at most 94 packets until the path has passed a probe: a progress mes
 8 ms of the shortest round trip, which takes about 130 Mbit/s. A tick then leaves as one burst of up to 376 packets. A
 queue of 25 ms, or loss to a full queue, ends the bursts until a later probe passes.
 
-[Tag lists](handshake.md#tag-lists) save CPU time and add 2% of traffic. They go to subscribers whose path has passed the probe, and
+[Tag lists](connections.md#tag-lists) save CPU time and add 2% of traffic. They go to subscribers whose path has passed the probe, and
 from a gateway to the nodes of its region. The link needs one path without recent overflow, more than 800 ms of slack, room for three
 repair rounds in the delay, and an uplink that is less than 80% full.
 
 With less than 800 ms of slack, a batch to a subscriber on a congested link is at most 20 ms of the path's rate. A pull
-becomes live only from a [validated address](handshake.md#paths-and-addresses), and a subscriber renews its pulls as soon as it
+becomes live only from a [validated address](connections.md#paths-and-addresses), and a subscriber renews its pulls as soon as it
 has answered an address token.
 
 ## Overload
@@ -236,24 +236,24 @@ Being late never increases the work per packet, or the number of messages, beyon
 | Input goes first, and output never stops | A worker reads for at most 20 ms at a time. While input waits, it sends as many packets as it has read |
 | Catch-up fits a narrow last mile | With a short slack, an edge sends a backlog evenly, and above 2.5 times the feed's rate only if its oldest slot requires that. An edge or a publisher sends no media to a peer whose report is overdue by a fifth of the delay. But an edge continues a running stream until the subscriber's claim has moved, since only the reports may be cut |
 | Catch-up starves nobody | A link may send 1.25 times its feeds' rate. Beyond that it gets only the time that the others leave, and links that are not served get what remains |
-| A shortage spends the delay first | Links take turns by the earliest deadline, which is the slot of their next packet less their *floor*: three repair rounds on the remaining hops, from a quarter to half of the delay. On an uplink whose rate is only [measured](admission.md#measured-uplink), it is half |
+| A shortage spends the delay first | Links take turns by the earliest deadline, which is the slot of their next packet less their *floor*: three repair rounds on the remaining hops, from a quarter to half of the delay. On an uplink whose rate is only [measured](../docs/admission.md#measured-uplink), it is half |
 | An edge's input and output lag together | While its output lags for lack of CPU time, its requests ask the gateway to keep each packet until four ticks before the edge can send it |
 | A late worker needs fewer turns | Its batches span up to four ticks, and one tick near the floor |
 | The kernel drops no batch | A link whose route has no room in the host's queue keeps its packets, and that wait counts as a shortage of the uplink |
-| A longer one hits few peers | At the floor, [shed](admission.md#overload) subscriptions lose their service, and the others go by priority and admission time. The best one that then starves is shed with all behind it |
+| A longer one hits few peers | At the floor, [shed](../docs/admission.md#overload) subscriptions lose their service, and the others go by priority and admission time. The best one that then starves is shed with all behind it |
 | A full uplink hits no peer alone | While its links lose packets, a worker shuffles their order in each tick |
 | A slow worker is not taken for a dead one | A link that gets no turn for a tick gets a progress message, with up to 20 packets if it is served. Relays, and subscribers that lag or have no guarantee, see `kOverloaded` in it |
 | A subscriber that waits costs less than one that is served | With a delay above 1.5 s, such a message from an edge that lacks CPU time announces a longer interval: four ticks, or 2 s for a link without a guarantee that gets no media. The subscriber's failure timeout grows by 1.5 such intervals. A shed subscriber dials no edge while the region has no room |
 | A node blames no peer for its own lateness | Silence is measured up to the kernel's arrival time of the oldest unread datagram. A dead upstream is noticed later by as much as the input waits |
-| Stale input gets one answer | A worker whose input has waited for 150 ms answers a run of reports, or of repeated claims, once. It sends no trains, reports `kOverloaded`, and answers dials with a [busy cookie](handshake.md) |
+| Stale input gets one answer | A worker whose input has waited for 150 ms answers a run of reports, or of repeated claims, once. It sends no trains, reports `kOverloaded`, and answers dials with a [busy cookie](connections.md) |
 | A shortage stops what only speeds up a failover | For 2.5 s after a worker was short of CPU time, links without a live stream get idle probes only, and a peer's query is passed on to one upstream. Link state is sent, and routes are computed, once per failure timeout after a burst of eight |
 | An overloaded upstream gets few reports | Reports that change no pull and list no loss are a failure timeout apart |
 | A long search costs little | After one delay, a query gets idle probes only, unless a subscriber is testing an edge that has the feed |
-| Searches stop when they are the load | See [damping](architecture.md#routing), for gateways of a large mesh and edges of a large region |
+| Searches stop when they are the load | See [damping](../docs/architecture.md#routing), for gateways of a large mesh and edges of a large region |
 | Queues are bounded | Feed updates for another worker are kept for one delay, apart from control tasks, which overtake them |
 | Retries are bounded | A subscriber's repeated claims and its dials share one token bucket per edge. It dials a gateway at most twice a second |
 
-[Admission](admission.md#overload) describes how relays shed subscriptions and feeds.
+[Admission](../docs/admission.md#overload) describes how relays shed subscriptions and feeds.
 
 ## Clocks
 
@@ -262,7 +262,7 @@ shortest round trip that a path has had counts as symmetric, and later samples o
 route changes do not move it. After a change of upstream, the offset stays continuous unless the new round trip
 proves it wrong. A subscriber follows its estimate at up to 2 ms per second, but is never more than 10 ms from it. Packets that a larger
 correction makes late are a gap. All scheduling uses the
-monotonic clock, and a step of the wall clock moves no slot. A step of the publisher's [starts an epoch](archive.md#timestamps).
+monotonic clock, and a step of the wall clock moves no slot. A step of the publisher's [starts an epoch](../docs/archive.md#timestamps).
 
 That clock follows the kernel's only within 500 ppm of the raw oscillator, and counts the time of a suspend. A faster slew therefore acts like a step of
 the wall clock, and a suspend like a stall of the process. A hypervisor that pauses a machine together with all its clocks leaves no such evidence:

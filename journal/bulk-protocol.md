@@ -1,8 +1,8 @@
 # Bulk protocol
 
 Saving, backfill, rebuild, replay and deletion share one protocol on an archive's `bulk_addresses`. It runs inside the
-[authenticated connections](../handshake.md) that live traffic also uses, over up to four paths. Publishers, replay clients
-and archives dial every archive. Messages use the [encoding](storage.md#encoding) of the files, after a type byte.
+[authenticated connections](connections.md) that live traffic also uses, over up to four paths. Publishers, replay clients
+and archives dial every archive. Messages use the [encoding](../docs/formats/storage.md#encoding) of the files, after a type byte.
 
 ## Channel
 
@@ -70,19 +70,19 @@ published later than 1 s before the archives' return are recent, and are not lim
 | `0x42` | `FetchRequest` | Replay client, archive | Replay grant | Up to 1,024 consecutive packets of one epoch, less a set to skip; up to 64 requests outstanding. An urgent one, for the newest packets of a spool, overtakes the others. It may ask for [digests](#digests) |
 | `0x43` | `FetchReply` | Archive, publisher | | Those that the sender could read, from the grant's start time on; and from which sequence number the client must ask again, because the slots have not come |
 | `0x44` | `RequestRefusal` | Archive | | The reason, as text |
-| `0x45` | `SaveOffer` | Publisher | Publish grant | Every 250 ms: the epochs with unsaved packets or an unconfirmed end, their clocks, air times and [marks](storage.md#manifest), which of their packets are saved, and the overdue packets that the archive may fetch; the packets that the archive should read again; while no ingest accepts the publisher, the times of its first packet, last packet and declared end; a lower bound of the archive's monotonic clock; the runs of standbys that the ingests have named, its own, and its spool's ID |
+| `0x45` | `SaveOffer` | Publisher | Publish grant | Every 250 ms: the epochs with unsaved packets or an unconfirmed end, their clocks, air times and [marks](../docs/formats/storage.md#manifest), which of their packets are saved, and the overdue packets that the archive may fetch; the packets that the archive should read again; while no ingest accepts the publisher, the times of its first packet, last packet and declared end; a lower bound of the archive's monotonic clock; the runs of standbys that the ingests have named, its own, and its spool's ID |
 | `0x46` | `SaveReport` | Archive | | After each offer, and after a commit at least 160 ms after the last report: what is synced and was written or read in the last 3 s, what was synced earlier, what is deleted, the end of what is synced or queued, the disks' IDs, whether the live path delivers, the offer's send time, the archive's wall clock and monotonic clock |
 | `0x47` | `InventoryRequest` | Archive | Archive's key | Every 400 ms: the last version seen |
 | `0x48` | `InventoryReply` | Archive | | The held, known and deleted ranges, the air time, the marks and the bounds of holds of each changed epoch; the new deletion orders; the changed runs of standbys; the disks' IDs; whether the sender can write; for how long it withholds packets from clients; whether it is draining. It has at most 2,048 epochs and orders, and says whether more follow |
 | `0x49` | `ListRequest` | Replay client | Replay grant | A feed, and optionally a time range. An operator adds the authority's signature of `feedrelay deletion survey` and its certificate's serial, and may then fetch withheld packets |
 | `0x4a` | `ListReply` | Archive | | Its epochs, with their air times, marks and the timestamps beside each hole; for each time, the sequence numbers that it can prove to be before it, and not before it; all archives' names, and whether it has compared with them; the withheld packets; the feed's runs of standbys; for an operator, the feed's deletion orders and what each one withholds. It has at most 2,048 epochs, and says how many such messages answer the request |
-| `0x4b` | `DeleteRequest` | Operator | The authority's signature | New [deletion orders](storage.md#manifest), and earlier ones that too few archives have synced |
+| `0x4b` | `DeleteRequest` | Operator | The authority's signature | New [deletion orders](../docs/formats/storage.md#manifest), and earlier ones that too few archives have synced |
 | `0x4c` | `DeleteReply` | Archive | | The deletion is synced |
 
 An archive takes messages of up to 2 MiB from a client, and 256 channels per certificate.
 
 ### Digests
 
-For packets after a seamless [cut](../standby.md#design), an archive that holds the successor first asks for digests: each payload of the reply is
+For packets after a seamless [cut](../docs/standby.md#design), an archive that holds the successor first asks for digests: each payload of the reply is
 then the first 16 bytes of its SHA-256. The archive takes the payloads from the successor's packets within 250 ms of the expected time, stores
 them under the replaced epoch, and requests the rest in full. That applies to spools and to peers.
