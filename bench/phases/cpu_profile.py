@@ -8,8 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ACTIVITIES = ("own code", "cryptography", "send", "receive", "other kernel")
-SEND_CALLS = re.compile(r"__x64_sys_(send|splice|vmsplice|tee)")
-RECEIVE_CALLS = re.compile(r"__x64_sys_recv")
+# A kernel that enters a system call by a tail call leaves only the inner function in the call chain.
+SEND_CALLS = re.compile(r"_sys_(send|splice|vmsplice)")
+RECEIVE_CALLS = re.compile(r"_sys_recv")
 CRYPTOGRAPHY_LIBRARIES = re.compile(r"libcrypto|libssl|libIPSec", re.IGNORECASE)
 FRAME = re.compile(r"\s*[0-9a-f]+ (.*) \((.*)\)$")
 

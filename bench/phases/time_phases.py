@@ -46,7 +46,9 @@ def list_phases(scenario: Any, launch_s: float, zero_s: float) -> list[Phase]:
     if later_times_s := [time_s for time_s in fault_times_s if time_s >= max(starts.values())]:
         starts["faults"] = min(later_times_s)
     ends = [*list(starts.values())[1:], scenario["duration_s"]]
-    return [Phase(name, zero_s + begin, zero_s + end) for (name, begin), end in zip(starts.items(), ends) if end > begin]
+    return [
+        Phase(name, zero_s + begin, zero_s + end) for (name, begin), end in zip(starts.items(), ends) if end > begin
+    ]
 
 
 def sum_thread_usages(sampler: ThreadSampler, phase: Phase) -> dict[int, Usage]:
@@ -73,7 +75,9 @@ def print_result(report: Any) -> None:
     print("cpu_s", *(f"{role} {seconds:.0f}" for role, seconds in report["cpu_seconds"].items()))
     print(f"backbone {report['backbone_overhead']:.3f}, access {report['access_overhead']:.3f}", end=", ")
     print(f"stall {report['host_stall_max_ms']:.0f} ms, load lag {lab['load_thread_lag_max_ms']:.0f} ms")
-    print("load generator: datagrams in", lab["load_received_datagrams"], "batches", lab["load_received_batches"], end=" ")
+    print(
+        "load generator: datagrams in", lab["load_received_datagrams"], "batches", lab["load_received_batches"], end=" "
+    )
     print("out", lab["load_sent_datagrams"])
 
 
@@ -103,12 +107,16 @@ def print_machines(sampler: ThreadSampler, phases: Sequence[Phase]) -> None:
         for label, roles in (("nodes", NODE_ROLES), ("edges", ("edge",)), ("load", ("load",))):
             machines = [machine for machine in busiest if machine.role in roles]
             last = max(machines, key=lambda machine: get_runnable_time(busiest[machine]))
-            print(phase.name, label, format_quantiles((get_runnable_time(busiest[item]) for item in machines), 2), end=" ")
+            print(
+                phase.name, label, format_quantiles((get_runnable_time(busiest[item]) for item in machines), 2), end=" "
+            )
             print("CPU", format_quantiles((machine_cpu_s[item] for item in machines), 1), end=" ")
             print(f"last {last.name}: ran {busiest[last].cpu_s:.2f}, queued {busiest[last].run_queue_s:.2f}")
     ready_times_s = find_ready_times(sampler, phases[0])
     last = max(ready_times_s, key=ready_times_s.__getitem__)
-    print("start-up: 95% of a node's memory touched after", format_quantiles(ready_times_s.values(), 1), "last", last.name)
+    print(
+        "start-up: 95% of a node's memory touched after", format_quantiles(ready_times_s.values(), 1), "last", last.name
+    )
 
 
 def get_runnable_time(usage: Usage) -> float:
@@ -118,13 +126,16 @@ def get_runnable_time(usage: Usage) -> float:
 def find_ready_times(sampler: ThreadSampler, start_up: Phase) -> dict[Machine, float]:
     samples = [sample for sample in sampler.samples if sample.end_s <= start_up.end_s]
     return {
-        machine: next(item.end_s for item in samples if item.rss_bytes.get(machine, 0) >= 0.95 * size) - start_up.begin_s
+        machine: next(item.end_s for item in samples if item.rss_bytes.get(machine, 0) >= 0.95 * size)
+        - start_up.begin_s
         for machine, size in samples[-1].rss_bytes.items()
         if machine.role in NODE_ROLES
     }
 
 
-def print_profile(sampler: ThreadSampler, samples: Sequence[CpuSample], phases: Sequence[Phase], symbol_count: int) -> None:
+def print_profile(
+    sampler: ThreadSampler, samples: Sequence[CpuSample], phases: Sequence[Phase], symbol_count: int
+) -> None:
     """The symbols are those of the last phase."""
     groups: dict[tuple[str, str], list[CpuSample]] = defaultdict(list)
     for sample in samples:
@@ -136,11 +147,16 @@ def print_profile(sampler: ThreadSampler, samples: Sequence[CpuSample], phases: 
     print("role", *(phase.name for phase in phases))
     for role in roles:
         counts = [Counter(sample.activity for sample in groups[role, phase.name]) for phase in phases]
-        print(role, *("/".join(f"{100 * row[name] / max(1, row.total()):.0f}" for name in ACTIVITIES) for row in counts))
+        print(
+            role, *("/".join(f"{100 * row[name] / max(1, row.total()):.0f}" for name in ACTIVITIES) for row in counts)
+        )
     for role in roles if symbol_count > 0 else []:
         symbols = Counter(shorten_symbol(sample.symbol) for sample in groups[role, phases[-1].name])
         print(f"## Symbols of {role}: %")
-        print(*(f"{name} {100 * count / symbols.total():.1f}" for name, count in symbols.most_common(symbol_count)), sep=", ")
+        print(
+            *(f"{name} {100 * count / symbols.total():.1f}" for name, count in symbols.most_common(symbol_count)),
+            sep=", ",
+        )
 
 
 def shorten_symbol(symbol: str) -> str:

@@ -1,0 +1,71 @@
+# Where the time goes in the surge
+
+The main job at full size is `scenarios/site-surge.toml`: 64 feeds, 47 nodes, 1,500 subscriptions that grow to 15,000 in 30 s, then a path cut
+and an edge crash. All of it ran on one otherwise idle guest with 32 AMD EPYC vCPUs (no AVX-512, Linux 6.18), and each node process counts as a machine.
+
+```sh
+bench/phases/time_phases.py scenarios/site-surge.toml --perf --symbols 20
+```
+
+The tool reads every thread's `schedstat` and `stat` twice a second, and `perf` divides the CPU time by activity.
+
+## At `73aa9f17`
+
+| Run | Admitted | Missed | Packets checked | Answer, ms: median / slowest 1% | First keyframe, ms | Release error, ms | Table below |
+|---|---|---|---|---|---|---|---|
+| 1 | 12,844 | 86,863 | 1,120,109,873 | 0 / 426 | 1,294 / 8,978 | 0.8 / 3.5 | Cores |
+| 2 | 12,965 | 4,520 | 1,128,205,120 | 0 / 436 | 1,303 / 7,602 | 0.7 / 3.4 | Machines |
+| 3 | 14,052 | 287,647 | 1,191,119,616 | | | | Activities |
+
+The median answer takes no time, because most requests add an output to a feed that their site already receives.
+
+### The limit
+
+The job runs in real time, so it takes 52.5 s on any hardware that keeps up. What varies is the CPU time: **1,217 s in run 1, or 38 s of the whole
+machine, against a limit of 287 s, or 9 s. That is 4.2 times the limit.**
+
+| Work | Count | ns each | Measured with | CPU s |
+|---|---|---|---|---|
+| Send a datagram to a subscriber, and receive it | 506 million | 195 + 202 | `udp_roofline --zero-copy --read`, median of three | 201 |
+| Compute and check its tag | 506 million | 9 + 14 | `connection_benchmark`, batches of 47 | 12 |
+| Carry a packet to one edge per region: 7 hops, 4 of them through the emulator | 8.4 million × 11 | 397 | As in the first row | 37 |
+| Encrypt and decrypt it once, and hash it in 3 edges and the load generator | 8.4 million | 2 × 177 + 4 × 1,010 | `connection_benchmark` | 37 |
+
+The rooflines had the machine to themselves, warm caches and no wake-ups. The limit leaves out repairs, reports, handshakes and the check of the payloads.
+
+### Machines
+
+A node has finished a phase's work once its busiest thread has: the time that this thread ran or waited for a core. It slept for the rest of the phase.
+
+| Phase | Length, s | Half of the nodes, s | 90% | Last | The last one, and why | Edges: half / last |
+|---|---|---|---|---|---|---|
+| Start-up, until 95% of a node's memory is touched | 7.4 in run 1 | 1.0 | 1.0 | 1.0 | None stands out at two samples a second. Run 1 was the first on its guest, and spent 53 CPU s in the kernel, mostly on the gateways' and edges' fresh memory | |
+| Steady | 8 | 0.51 | 2.04 | 2.47 | A gateway, with more work: ran 2.02, waited 0.45 | 1.74 / 1.90 |
+| Surge | 30 | 2.83 | 16.56 | 16.95 | An edge, with more work, and waiting for others: ran 9.92, waited 7.03 | 16.56 / 16.95 |
+| Peak | 2 | 0.19 | 1.25 | 1.32 | An edge: ran 0.78, waited 0.54 | 1.26 / 1.32 |
+| Faults | 10 | 0.93 | 6.36 | 8.09 | A sibling of the crashed edge, which took over its load: ran 4.99, waited 3.10 | 6.43 / 8.09 |
+
+The median node is one of the 32 ingests. The nine edges are the slowest tenth, and they are within 5% of each other until the crash. So the only long tail is that of the fault.
+
+### Cores
+
+In user space / in the kernel / waiting for a core. Waiting for a disk or for memory was 1.7 cores during start-up, and below 0.05 afterwards.
+
+| Role | Steady | Surge | Peak | Faults | At the peak, % in own code / cryptography / kernel |
+|---|---|---|---|---|---|
+| Publishers | 0.5 / 0.4 / 1.9 | 0.6 / 0.4 / 3.1 | 0.6 / 0.4 / 2.6 | 0.6 / 0.4 / 6.1 | 53 / 20 / 27 |
+| Ingests | 0.4 / 0.3 / 1.2 | 0.4 / 0.3 / 1.7 | 0.5 / 0.3 / 1.5 | 0.5 / 0.4 / 3.2 | 35 / 19 / 46 |
+| Gateways | 1.5 / 0.7 / 0.8 | 2.0 / 0.9 / 2.0 | 1.9 / 1.0 / 1.9 | 2.2 / 1.1 / 3.9 | 33 / 28 / 39 |
+| Edges | 2.2 / 1.5 / 2.0 | 3.9 / 4.4 / 5.2 | 4.4 / 5.2 / 5.8 | 5.0 / 5.5 / 11.0 | 27 / 15 / 59 |
+| `subscribe` processes | 0.2 / 0.1 / 0 | 0.3 / 0.3 / 0 | 0.2 / 0.6 / 0 | 0.3 / 0.6 / 0 | 15 / 19 / 67 |
+| Load generator | 2.5 / 1.0 / 0 | 5.5 / 2.9 / 0 | 6.0 / 3.4 / 0 | 7.0 / 4.1 / 0 | 58 / 8 / 34 |
+| Emulator | 0.2 / 0.7 / 0 | 0.2 / 0.7 / 0 | 0.2 / 0.8 / 0 | 0.3 / 0.8 / 0 | 25 / 0 / 75 |
+| The lab's check of the `subscribe` processes | 0.1 / 0.1 / 0.1 | 0.1 / 0.4 / 0.3 | 0.1 / 0.6 / 0.4 | 0.1 / 0.6 / 0.7 | 19 / 0 / 81 |
+| All | 7.5 / 4.7 / 6.0 | 13.0 / 10.3 / 12.4 | 13.9 / 12.2 / 12.3 | 16.0 / 13.4 / 25.0 | |
+
+The kernel's time is nearly all sending in edges and `subscribe`, and receiving in the load generator and the lab.
+
+### Conclusion
+
+The machines are busy, so each needs less to do. Admission stops at about 26 of the 32 cores, and the crash takes the rest, so the whole surge needs about a fifth less
+CPU time. Edges and the load generator take 73% of it.
