@@ -115,7 +115,7 @@ def write_plot(curves: dict[tuple[str, str, str], list[list[Point]]], path: Path
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("labs", nargs="+", metavar="NAME=LAB", help="the first one defines the capacity")
-    parser.add_argument("--output", type=Path, default=Path("docs/on-time-against-load.svg"))
+    parser.add_argument("--output", type=Path, default=Path("build/on-time-against-load.svg"))
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()

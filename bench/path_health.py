@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Prints the healthy chains of a scenario. The exit status is 1 if a packet has none.
 
-The health computation follows the definition in docs/lab.md, shares no code with the lab, and is conservative:
+The health computation follows the definition in docs/concepts.md, shares no code with the lab, and is conservative:
 - One chain must be healthy from a packet's timestamp to its slot.
 - A killed, drained or paused node is unusable until 2 s after the event ends. An impaired host is unusable.
 - A link has at most 5% loss and an MTU of 1500 in both directions.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Simulates generated scenarios of a family, and prints those that fail. docs/simulator.md describes the families."""
+"""Simulates generated scenarios of a family, and prints those that fail. journal/lab-rules.md lists the families."""
 import argparse
 import json
 import math

@@ -44,6 +44,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 ## Speed
 
 - [Baseline](baseline.md)
+- [Measurements before release 0.3.0](measurements-before-0.3.0.md)
 - [Where a relay's CPU time goes](cpu-cost.md)
 - [Sharding a relay's input](input-shards.md)
 - [Sending a fan-out over UDP](udp-fan-out.md)
@@ -131,3 +132,12 @@ These describe how a part works, with its rules and constants, for those who cha
 - [The link protocol: repair, paths, credit, scheduling and clocks](link-protocol.md)
 - [Connections: the handshake and its datagrams](connections.md)
 - [The bulk protocol of archives](bulk-protocol.md)
+- [Routing, and a relay's threads](routing-rules.md)
+- [The rules of placement, admission and failover](admission-rules.md)
+- [The protocol of takeovers and handovers](standby-protocol.md)
+- [The rules of inputs and outputs](endpoint-rules.md)
+- [The rules of saving, repair, deletion and replay](archive-rules.md)
+- [How delivery records and the network view are collected](record-rules.md)
+- [Keys, signed entries and limits on peers](trust-rules.md)
+- [What the lab runs, models and excuses](lab-rules.md)
+- [The rules of the independent checker](independent-checker-rules.md)

@@ -83,6 +83,6 @@ An archive takes messages of up to 2 MiB from a client, and 256 channels per cer
 
 ### Digests
 
-For packets after a seamless [cut](../docs/standby.md#design), an archive that holds the successor first asks for digests: each payload of the reply is
+For packets after a seamless [cut](standby-protocol.md#design), an archive that holds the successor first asks for digests: each payload of the reply is
 then the first 16 bytes of its SHA-256. The archive takes the payloads from the successor's packets within 250 ms of the expected time, stores
 them under the replaced epoch, and requests the rest in full. That applies to spools and to peers.

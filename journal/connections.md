@@ -38,7 +38,7 @@ The flights are the records of a TLS 1.3 handshake with X25519, Ed25519 certific
   An admitted subscriber with a delay of at least 2.4 s waits 200 ms, and then 400 ms each time. Its probes wait 120, 300 and then 500 ms.
 - After three unanswered transmissions, flights also go in datagrams of 512 bytes, which any MTU from 576 on passes.
 - Until the first cookie arrives, a dialler without a [ticket](#resumed-sessions) has no TLS state, and flight 1 holds one zero byte.
-- A subscriber that searches for an edge [probes](../docs/admission.md#failover) several: each dial stops at its cookie until the
+- A subscriber that searches for an edge [probes](admission-rules.md#failover) several: each dial stops at its cookie until the
   subscriber continues it. With a delay of at least 2.4 s, a probe is not sent twice.
 - A worker whose input has waited for 150 ms is *busy*. It starts two handshakes a second, and answers other diallers twice a
   second with a busy cookie, unless their flight has waited for 1.5 s. They retransmit once a second (publishers every 100 ms), and a probe does not count the node as reachable.
@@ -92,7 +92,7 @@ each gateway its key. So tickets outlive a restart of either, and no edge can op
   A token has only its issuer's serial. So once any node's name is revoked, a restarted edge accepts a gateway's tokens only after it has connected to that gateway.
 - If the acceptor cannot use the token, the same ClientHello continues as a full handshake. So does a dial without a ticket:
   after the loss of its frame, to an edge that only another edge has named, or with a grant above about 250 bytes.
-- An admitted subscriber or a redialling node marks its token as a failover. Those have their [own queue](../docs/security.md#handshake-limits).
+- An admitted subscriber or a redialling node marks its token as a failover. Those have their [own queue](trust-rules.md#handshake-limits).
 
 ### Handshake and cookie datagrams
 
@@ -152,7 +152,7 @@ Frames are for the connection itself. Unknown ones are ignored.
 | 18 | Revocation query | An index, a serial or name, and the operator's entry for it |
 | 19 | Revocation answer | That index, the node's entry, whether it is on its disk, and whether an unsigned one applies. Asked for a version, the number of amendments with it |
 | 20 | Part | A hash, an index, a count and bytes of one of the frames 16 to 23 that exceeds 490 bytes |
-| 21 | Entry offer | A number, the sender's digest, and the IDs of up to 48 [amendments](../docs/rights.md#how-an-amendment-travels) and SRT grants. Only between nodes, or from the operator |
+| 21 | Entry offer | A number, the sender's digest, and the IDs of up to 48 [amendments](trust-rules.md#how-an-amendment-travels) and SRT grants. Only between nodes, or from the operator |
 | 22 | Entry reply | That number, a digest, and for each ID whether the entry is held, requested or deferred |
 | 23 | Entry | One that was requested |
 
@@ -226,7 +226,7 @@ is opened only if it comes from the address of a connection that receives media.
 ### Tag lists
 
 A tag of 16 zero bytes means that a Tag list frame carries the real one. The datagram is then the same for every peer,
-and the kernel sends it from the relay's memory without a copy, which needs Linux 6.5. [protocol.md](link-protocol.md#scheduling) says on which links.
+and the kernel sends it from the relay's memory without a copy, which needs Linux 6.5. [link-protocol.md](link-protocol.md#scheduling) says on which links.
 
 A batch of at least 24 packets, all with 1,316 bytes of payload, gets a list before every 47. A list covers the next 94 packets, and
 continues at the start of the batch, so in a batch of more than 47 each packet is in two lists.

@@ -98,7 +98,7 @@ from those records.
 | Missed after 250 s; saved late | 64,087,350; 2,905 | **The product.** Each brief fault left subscribers on other edges, whose input crept from 8 to 15 Gbit/s. The gateways then saturated, their input rose from 6 to 21 Gbit/s, and it stayed there |
 | Out of order, and so unreported | 44 | Probably a stalling client's loopback: the kernel's timestamps of these packets are in order |
 
-Subscribers then began to [return to their edge](../docs/admission.md#failover). The 90 s run has that change, and is too short to show that it suffices:
+Subscribers then began to [return to their edge](admission-rules.md#failover). The 90 s run has that change, and is too short to show that it suffices:
 the edges' input still rose from 12 to 13 Gbit/s while the caps lasted.
 
 | Violation in the 90 s run | Packets | Cause |

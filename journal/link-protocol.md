@@ -1,7 +1,7 @@
 # Link protocol
 
 A link carries feeds one way over a [connection](connections.md) of one to four paths. This page covers media datagrams
-and the messages that steer them. [admission.md](../docs/admission.md) and [archive.md](../docs/archive.md) cover the other messages.
+and the messages that steer them. [admission-rules.md](admission-rules.md) and [bulk-protocol.md](bulk-protocol.md) cover the other messages.
 
 ## Media datagram
 
@@ -19,7 +19,7 @@ One datagram carries one packet. Integers are little-endian.
 | last 16 | 16 | Tag, which differs for each peer, or zeros behind a [tag list](connections.md#tag-lists) |
 
 Header and tag take 43 bytes, so 1,316 bytes of payload make a 1,387-byte IPv4 packet. Everything before the tag is the
-same on every hop. [security.md](../docs/security.md) describes the keys.
+same on every hop. [trust-rules.md](trust-rules.md#keys) describes the keys.
 
 ## Messages
 
@@ -31,7 +31,7 @@ Every message is complete in itself: none is acknowledged, and any may be lost.
 |---|---|---|---|
 | `0x01` | `LinkProgress` | Sender, on every path | Timestamps and counters of the path. For each pulled or queried feed: the sender's offer and backlog, the publisher's heartbeat and clock offset, new keys, [ended epochs](#epochs), the *settled* range, and the holes that the sender has itself |
 | `0x02` | `LinkReport` | Receiver | The echoed timestamps and counters, the [credit](#credit), and a request for a train. For each feed: the mode, the range of slots, the missing packets, and the number and best rank of the subscriptions behind it |
-| `0x03`, `0x04` | `PublishRequest`, `PublishReply` | Publisher, ingest | Every 250 ms: the feed, the current and previous epoch, and the times of the first packet, the last packet and the declared end. The reply has the verdict, delay and bitrate, the request's send time, the ingest's wall clock, and the position and age of the last packet of another publisher: this one continues its RTP sequence numbers, and starts after that payload. Requests also carry the publisher's [anchors](../docs/standby.md#without-a-standby), or a successor's probes. A publisher that was [replaced](../docs/standby.md#without-a-standby) gets its successor's first packet instead. With a [standby](../docs/standby.md#design) they are more frequent, and carry the term, checkpoints and the ingest's view |
+| `0x03`, `0x04` | `PublishRequest`, `PublishReply` | Publisher, ingest | Every 250 ms: the feed, the current and previous epoch, and the times of the first packet, the last packet and the declared end. The reply has the verdict, delay and bitrate, the request's send time, the ingest's wall clock, and the position and age of the last packet of another publisher: this one continues its RTP sequence numbers, and starts after that payload. Requests also carry the publisher's [anchors](../docs/standby.md#without-a-standby), or a successor's probes. A publisher that was [replaced](../docs/standby.md#without-a-standby) gets its successor's first packet instead. With a [standby](standby-protocol.md#design) they are more frequent, and carry the term, checkpoints and the ingest's view |
 | `0x3d`, `0x3e` | `CatalogRequest`, `CatalogReply` | Rights-holder, gateway | For `feedrelay feeds`: the feeds of the amended grant after a given name, as many as fit, with their states and windows |
 | `0x3f` | `IngestReport` | Ingest, through the gateways | The ingest's view. The gateway sends it to the venue's ingests, with its coverage if the feed has a standby, and with its last packet if the ingest has had none since its start. That ingest then gets its own last view back |
 | `0x05` | `LinkState` | Gateway | Its inbound links that are up, and their load, in independent parts of 64 links |
@@ -74,7 +74,7 @@ A relay that starts to pull a feed takes the delay from its upstream and slews t
 ## Queries and trains
 
 A query asks how well the sender obtains a feed, or could obtain it. A sender that lacks the feed queries its best upstream, and all of them
-if that one's answer is late. A subscriber needs a grant for a query, but no claim. [Routing](../docs/architecture.md#routing) describes the use of the answer, an *offer*:
+if that one's answer is late. A subscriber needs a grant for a query, but no claim. [Routing](routing-rules.md#routing) describes the use of the answer, an *offer*:
 
 | Field | Meaning |
 |---|---|
@@ -83,7 +83,7 @@ if that one's answer is late. A subscriber needs a grant for a query, but no cla
 | `round_trip_ms` | Of those links together |
 | `fetch_ms` | The part of it up to the first node that has the feed. 65,535 if a link on that part has no room for a duplicate |
 | `is_busy` | The sender, or the upstream that it depends on, has many late feeds or a full uplink. The receiver does not hedge |
-| `shortage` | CPU time or uplink, if a gateway or ingest of the chain has [shed](../docs/admission.md#overload) the feed. The receiver does not hedge |
+| `shortage` | CPU time or uplink, if a gateway or ingest of the chain has [shed](admission-rules.md#overload) the feed. The receiver does not hedge |
 | `heartbeat_margin_ms` | Until the slot of the newest heartbeat that has reached the chain |
 
 A relay whose configuration lacks the feed, as after a rejected reload, answers another node's pull or query with no supply and a delay of 0.
@@ -236,11 +236,11 @@ Being late never increases the work per packet, or the number of messages, beyon
 | Input goes first, and output never stops | A worker reads for at most 20 ms at a time. While input waits, it sends as many packets as it has read |
 | Catch-up fits a narrow last mile | With a short slack, an edge sends a backlog evenly, and above 2.5 times the feed's rate only if its oldest slot requires that. An edge or a publisher sends no media to a peer whose report is overdue by a fifth of the delay. But an edge continues a running stream until the subscriber's claim has moved, since only the reports may be cut |
 | Catch-up starves nobody | A link may send 1.25 times its feeds' rate. Beyond that it gets only the time that the others leave, and links that are not served get what remains |
-| A shortage spends the delay first | Links take turns by the earliest deadline, which is the slot of their next packet less their *floor*: three repair rounds on the remaining hops, from a quarter to half of the delay. On an uplink whose rate is only [measured](../docs/admission.md#measured-uplink), it is half |
+| A shortage spends the delay first | Links take turns by the earliest deadline, which is the slot of their next packet less their *floor*: three repair rounds on the remaining hops, from a quarter to half of the delay. On an uplink whose rate is only [measured](admission-rules.md#measured-uplink), it is half |
 | An edge's input and output lag together | While its output lags for lack of CPU time, its requests ask the gateway to keep each packet until four ticks before the edge can send it |
 | A late worker needs fewer turns | Its batches span up to four ticks, and one tick near the floor |
 | The kernel drops no batch | A link whose route has no room in the host's queue keeps its packets, and that wait counts as a shortage of the uplink |
-| A longer one hits few peers | At the floor, [shed](../docs/admission.md#overload) subscriptions lose their service, and the others go by priority and admission time. The best one that then starves is shed with all behind it |
+| A longer one hits few peers | At the floor, [shed](admission-rules.md#overload) subscriptions lose their service, and the others go by priority and admission time. The best one that then starves is shed with all behind it |
 | A full uplink hits no peer alone | While its links lose packets, a worker shuffles their order in each tick |
 | A slow worker is not taken for a dead one | A link that gets no turn for a tick gets a progress message, with up to 20 packets if it is served. Relays, and subscribers that lag or have no guarantee, see `kOverloaded` in it |
 | A subscriber that waits costs less than one that is served | With a delay above 1.5 s, such a message from an edge that lacks CPU time announces a longer interval: four ticks, or 2 s for a link without a guarantee that gets no media. The subscriber's failure timeout grows by 1.5 such intervals. A shed subscriber dials no edge while the region has no room |
@@ -249,11 +249,11 @@ Being late never increases the work per packet, or the number of messages, beyon
 | A shortage stops what only speeds up a failover | For 2.5 s after a worker was short of CPU time, links without a live stream get idle probes only, and a peer's query is passed on to one upstream. Link state is sent, and routes are computed, once per failure timeout after a burst of eight |
 | An overloaded upstream gets few reports | Reports that change no pull and list no loss are a failure timeout apart |
 | A long search costs little | After one delay, a query gets idle probes only, unless a subscriber is testing an edge that has the feed |
-| Searches stop when they are the load | See [damping](../docs/architecture.md#routing), for gateways of a large mesh and edges of a large region |
+| Searches stop when they are the load | See [damping](routing-rules.md#routing), for gateways of a large mesh and edges of a large region |
 | Queues are bounded | Feed updates for another worker are kept for one delay, apart from control tasks, which overtake them |
 | Retries are bounded | A subscriber's repeated claims and its dials share one token bucket per edge. It dials a gateway at most twice a second |
 
-[Admission](../docs/admission.md#overload) describes how relays shed subscriptions and feeds.
+[Admission](admission-rules.md#overload) describes how relays shed subscriptions and feeds.
 
 ## Clocks
 

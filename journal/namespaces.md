@@ -67,7 +67,7 @@ takes 220 Mbit/s. So the venue gets four cores, gateways, edges and clients thre
 
 ## The answer
 
-Nearly: [docs/verification.md](../docs/verification.md#separate-machines) has the figures. The run took 6.6 minutes of 84 cores. Nobody stayed behind, with clients at up to 91% of their three cores.
+Nearly: [docs/verification.md](measurements-before-0.3.0.md#separate-machines) has the figures. The run took 6.6 minutes of 84 cores. Nobody stayed behind, with clients at up to 91% of their three cores.
 It found one defect that namespaces had not shown with the same plan: a false `uplink_saturated` on one of six edges, in one of two seeds. All three edges of the
 region lowered their output together, 7 s after the policers began. I did not return, because I had no fix.
 

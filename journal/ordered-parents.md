@@ -42,7 +42,7 @@ clear enough, so the planned comparison on 2,000 sweep seeds and 60 of each fami
 ## What was kept
 
 The search stays, and degrades to ordered parents as one token bucket per node empties. A feed has one hedge in place of up to three.
-[docs/architecture.md](../docs/architecture.md#routing) has the rules.
+[routing-rules.md](routing-rules.md#routing) has the rules.
 
 Each scenario ran once. The new build also has other changes, to sites and to the uplink meter.
 

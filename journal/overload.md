@@ -8,7 +8,7 @@ Every reaction to a lag added load: smaller batches, more timers, copies, and mo
 served in turn, so a shortage of 20% made all subscribers of an edge miss packets. `scenarios/small/small-cpu-shortage.toml`
 missed 411,771 packets. [simulated-cpu.md](simulated-cpu.md) describes the cost model that shows this.
 
-[Admission](../docs/admission.md#overload) and [the protocol](link-protocol.md#overload) state the result.
+[Admission](admission-rules.md#overload) and [the protocol](link-protocol.md#overload) state the result.
 
 ## CPU time
 

@@ -1,7 +1,7 @@
 # Range requests
 
 This design replaces those of [failover.md](failover.md) and [gateway-withdrawal.md](gateway-withdrawal.md).
-[docs/architecture.md](../docs/architecture.md#routing) states its invariants. All figures here are from the simulator. Seeds 0 to 119 guided fixes.
+[routing-rules.md](routing-rules.md#routing) states its invariants. All figures here are from the simulator. Seeds 0 to 119 guided fixes.
 
 ## Problem
 
@@ -157,4 +157,4 @@ In that cut, 47 packets are missed if no node ever searches, 707 if only gateway
 - **A subscriber with a lossy line** still tries other edges. With 40% loss for 30% of the subscribers, relay amplification is 1.9.
 - **Narrow paths** have no hedge, and keep one bit of special treatment. Without it, the overlap of moves fills the paths.
 - **Path measurements** are not shared within a region. Above 12 gateways, idle links are probed less often instead.
-- **Series of faults.** [docs/simulator.md](../docs/simulator.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.
+- **Series of faults.** [lab-rules.md](lab-rules.md#scenario-families) has the rates. No proof exists that these scenarios cannot be met.

@@ -7,7 +7,7 @@ round or none, the first design sent up to four copies of a fresh packet and sev
 but a smaller version with other timing missed 37 packets at 320 ms and 12 at 400 ms, and thousands at 280 ms or less.
 
 Unless they say otherwise, network figures are from the simulator, on the small chain described in
-[Performance](../docs/performance.md#lowest-delay-in-simulation), which has the current table. A run checks about 830,000
+[Performance](measurements-before-0.3.0.md#lowest-delay-in-simulation), which has the current table. A run checks about 830,000
 packets.
 
 ## One link without a repair round

@@ -23,7 +23,7 @@ A sender learns a path from the receiver's reports, and the receiver from the se
 
 Simulated: one feed of 3, 8 or 20 Mbit/s for 20 s, over two to four uplinks at the publisher and at each of two subscribers, each
 too slow alone, with round trips of 5 to 100 ms, queues of 30 to 600 ms, up to 1% loss, and archives in a third of the cases.
-`docs/redundancy.md` has the results. In the failures that we traced, packets were missed for three reasons:
+[The measurements](measurements-before-0.3.0.md#bonded-uplinks) have the results. In the failures that we traced, packets were missed for three reasons:
 
 - The first second or two, while each path's capacity is found by overloading it.
 - The lag makes a second gateway pull from the other ingest, through the same uplinks.

@@ -1,4 +1,5 @@
-// CPU and memory costs of the connection layer, without sockets. docs/security.md has the results.
+// CPU and memory costs of the connection layer, without sockets.
+// journal/measurements-before-0.3.0.md has the results.
 #include <benchmark/benchmark.h>
 #include <malloc.h>
 

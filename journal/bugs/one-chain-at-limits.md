@@ -22,6 +22,6 @@ failed 6 of 30 seeds of `choked-ingest`, against 1, and gained little once it wa
 
 **Tests.** `LateSearchTest.*`, and that seed.
 
-**Cost.** In the hardest scenarios, the backbone overhead rose by 2%. [The simulator's page](../../docs/simulator.md#scenario-families) has the failure rates that remain.
+**Cost.** In the hardest scenarios, the backbone overhead rose by 2%. [The simulator's page](../lab-rules.md#scenario-families) has the failure rates that remain.
 
 `scenarios.expected_failures/one-narrow-detour-left` shows what remains.

@@ -47,6 +47,11 @@ chmod -R 755 later
 dpkg-deb --build later feedrelay.deb
 """
 DECODE_COMMAND = "ffmpeg -nostdin -v error -i {} -frames:v 25 -f framecrc - | grep -c ^0, | grep -x 25"
+RED_VIDEO_COMMAND = "ffmpeg -nostdin -v error -f lavfi -i color=red:size=320x180 -f lavfi -i sine -t 3 video.mp4"
+# Takes its last argument as the URL, and stores the mean color of each of 25 frames.
+MOCK_PLAYER_FUNCTION = """
+ffplay() { ffmpeg -nostdin -v error -i "${@: -1}" -frames:v 25 -vf scale=1:1 -pix_fmt rgb24 -f rawvideo colors.rgb; }
+"""
 
 
 class Shell:
@@ -185,6 +190,22 @@ def test_guides_run_as_written(shell, install):
     assert_no_gap(events_path)
 
 
+def test_the_readme_example_plays_a_video_file(shell):
+    _, start, stop = read_blocks("../README.md")
+    (shell.home / "build/release/bin").mkdir(parents=True)
+    shutil.copy(BIN_DIRECTORY / "feedrelay", shell.home / "build/release/bin")
+    for block in ("ip link set lo up\nexport TMPDIR=$HOME", RED_VIDEO_COMMAND, MOCK_PLAYER_FUNCTION, start):
+        shell.run_block(block)
+    colors = (shell.home / "colors.rgb").read_bytes()
+    assert len(colors) == 25 * 3
+    assert list(colors[-3:]) == pytest.approx([255, 0, 0], abs=16)
+
+    [dashboard_url] = re.findall(r"<(http://127\.0\.0\.1:\d+/)>", (REPOSITORY / "README.md").read_text())
+    shell.run_block(f"curl --silent --show-error --fail --output dashboard.html {dashboard_url}")
+    shell.run_block(stop)
+    shell.run_block('test -z "$(pgrep feedrelay)$(pgrep ffmpeg)"')
+
+
 def test_systemd_accepts_the_units(tmp_path):
     subprocess.run(["cmake", "--install", BIN_DIRECTORY.parent, "--prefix", tmp_path], check=True)
     for subcommand in ("relay", "archive", "join"):
@@ -214,3 +235,19 @@ def test_the_links_of_the_installed_documents_resolve(tmp_path):
         if path.parent.name != "journal"
     ]
     assert links and [link for link in links if not link.exists()] == []
+
+
+def list_anchors(page_path):
+    headings = re.findall(r"^#+ (.*)$", page_path.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_the_links_within_the_manual_name_existing_headings():
+    page_paths = [REPOSITORY / "README.md", REPOSITORY / "CHANGELOG.md", *(REPOSITORY / "docs").rglob("*.md")]
+    links = [
+        (path.parent / (target or path.name), anchor)
+        for path in page_paths
+        for target, anchor in re.findall(r"\]\(([\w./-]*)#([^)]*)\)", path.read_text())
+        if "journal/" not in target
+    ]
+    assert links and [(path, anchor) for path, anchor in links if anchor not in list_anchors(path)] == []

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 @dataclass
 class Violation:
-    """`rule` names the broken rule; docs/verification.md maps rules to promises."""
+    """`rule` names the broken rule; journal/independent-checker-rules.md maps rules to promises."""
 
     rule: str
     subject: str

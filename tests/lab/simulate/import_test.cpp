@@ -84,7 +84,7 @@ TEST(ImportTest, AnImportIsInForceEverywhereWithinTenSecondsAndCostsNoPacket) {
   run_import(make_import_plan(2, 4, 12), 200, {});
 }
 
-// Takes minutes, because each node checks each signature. docs/rights.md has the command.
+// Takes minutes, because each node checks each signature. Pass --gtest_also_run_disabled_tests.
 TEST(ImportTest, DISABLED_TwoThousandHoldersAreInForceOnAThousandNodesWithinTenSeconds) {
   run_import(make_import_plan(16, 318, 1500), 2000, {.thread_count = 4, .min_sharded_deliveries = 0});
 }
