@@ -6,7 +6,7 @@ from collections import defaultdict
 from verifier.checker import check_run
 from verifier.output_log import OutputLog
 from verifier.payload import Identity, PayloadEncoder, seal_payload
-from verifier.plan import Feed, Machine, Plan, Replay, Subscription
+from verifier.plan import Fault, Feed, Machine, Plan, Replay, Subscription
 from verifier.record import Record
 
 DELAY = 2.5
@@ -36,9 +36,12 @@ def make_event(name, **fields):
 
 
 class ModelRun:
-    """Packet `index` is sent at index / PACKET_RATE. From `restart_index` on, a second publisher takes the packets."""
+    """Packet `index` is sent at index / PACKET_RATE. From `restart_index` on, a second publisher takes the packets.
 
-    def __init__(self, restart_index=PACKET_COUNT):
+    From `takeover_index` on, a standby publishes them in an epoch of its own.
+    """
+
+    def __init__(self, restart_index=PACKET_COUNT, takeover_index=PACKET_COUNT):
         self.plan = make_plan()
         self.restart_index = restart_index
         self.releases = {index: (get_slot(index), self.make_payload(index)) for index in range(50, PACKET_COUNT)}
@@ -50,6 +53,15 @@ class ModelRun:
         self.exits = defaultdict(lambda: {"status": 0, "has_overflowed": False})
         self.extra_entries = []
         self.injecting_machines = [machine.name for machine in self.plan.machines]
+        self.takeover_index = takeover_index
+        if takeover_index < PACKET_COUNT:
+            self.add_takeover(takeover_index / PACKET_RATE)
+
+    def add_takeover(self, time):
+        self.plan.feeds[0].has_standby = True
+        self.plan.faults.append(Fault("takeover", time, time + 1, ["feed"]))
+        self.extra_entries.append({"type": "takeover", "subject": "feed", "time": time, "stream": 0})
+        self.other_output.append((time + DELAY - 0.001, make_event("epoch_changed", epoch=EPOCHS[1])))
 
     def get_position(self, index):
         return (0, index) if index < self.restart_index else (1, index - self.restart_index)
@@ -58,7 +70,9 @@ class ModelRun:
         return seal_payload(BODY, Identity(feed_index, *self.get_position(index), index / PACKET_RATE))
 
     def make_range(self, first, last):
-        stream, sequence = self.get_position(first)
+        stream, sequence = (
+            (1, first - self.takeover_index) if first >= self.takeover_index else self.get_position(first)
+        )
         return {"epoch": EPOCHS[stream], "first_sequence": sequence, "last_sequence": sequence + last - first}
 
     def drop_packets(self, first, last):
@@ -93,11 +107,11 @@ class ModelRun:
             if index + 1 in (self.restart_index, PACKET_COUNT):
                 add_entry("stop", time + (8 if index + 1 == PACKET_COUNT else 0), stream)
 
-    def check(self):
+    def make_record(self):
         record = Record()
         self.record_source(record)
         log = OutputLog("viewer", 0, record.add_entry)
-        log.add_entry("request", 3)
+        log.add_entry("request", 3, edge="edge-us-1")
         for time, data in sorted([*self.verdicts, *self.releases.values(), *self.other_output], key=lambda x: x[0]):
             log.add_datagram(time, data)
         log.add_entry("leave", 44)
@@ -112,7 +126,10 @@ class ModelRun:
             record.add_entry({"type": "faults", "subject": name, "time": 0, "started": started, "ended": []})
         for entry in self.extra_entries:
             record.add_entry(entry)
-        return check_run(self.plan, record)
+        return record
+
+    def check(self):
+        return check_run(self.plan, self.make_record())
 
     def get_broken_rules(self):
         return {violation.rule for violation in self.check().violations}

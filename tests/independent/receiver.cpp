@@ -3,6 +3,7 @@
 
 #include <endian.h>
 #include <isa-l/crc.h>
+#include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <cstdint>
 #include <cstring>
 #include <ctime>
+#include <vector>
 
 namespace verifier {
 
@@ -38,7 +40,7 @@ constexpr double kMaximumTransitSpread = 0.001;
 
 struct Buffer {
   std::array<uint8_t, 65536> data;
-  alignas(cmsghdr) std::array<uint8_t, 64> control;
+  alignas(cmsghdr) std::array<uint8_t, 128> control;
   iovec vector;
 };
 
@@ -49,16 +51,30 @@ T read_value(const uint8_t* data) {
   return value;
 }
 
-ReceivedItem parse_datagram(mmsghdr& message, const uint8_t* data, int feed_index) {
-  ReceivedItem item{.data = data, .data_size = message.msg_len};
+// A message holds several datagrams of `segment_size` bytes if the socket has UDP_GRO. The last one may be shorter.
+struct MessageInfo {
+  double wall_time = 0;
+  uint32_t drop_count = 0;
+  uint32_t segment_size = 0;
+};
+
+MessageInfo parse_control_messages(mmsghdr& message) {
+  MessageInfo info{.segment_size = message.msg_len};
   for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control; control = CMSG_NXTHDR(&message.msg_hdr, control)) {
     if (control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_value<timespec>(CMSG_DATA(control));
-      item.wall_time = static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+      info.wall_time = static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
     } else if (control->cmsg_type == SO_RXQ_OVFL) {
-      item.drop_count = read_value<uint32_t>(CMSG_DATA(control));
+      info.drop_count = read_value<uint32_t>(CMSG_DATA(control));
+    } else if (control->cmsg_type == UDP_GRO) {
+      info.segment_size = read_value<uint32_t>(CMSG_DATA(control));
     }
   }
+  return info;
+}
+
+ReceivedItem parse_datagram(const MessageInfo& info, const uint8_t* data, uint32_t size, int feed_index) {
+  ReceivedItem item{.wall_time = info.wall_time, .data = data, .data_size = size, .drop_count = info.drop_count};
   const uint8_t* identity = data + kIdentityOffset;
   if (item.data_size == kPayloadSize && crc32_gzip_refl(0, data, kPayloadSize) == kCrcResidue &&
       be16toh(read_value<uint16_t>(identity)) == feed_index) {
@@ -91,7 +107,7 @@ bool merge_item(ReceivedItem& previous, const ReceivedItem& item) {
 // Returns the item count, or -1 with errno set. *items and their data are valid until the next call. Not thread-safe.
 extern "C" int receive_items(int socket, int feed_index, const ReceivedItem** items) {
   static std::array<Buffer, kBatchSize> buffers;
-  static std::array<ReceivedItem, kBatchSize> results;
+  static std::vector<ReceivedItem> results;
   std::array<mmsghdr, kBatchSize> messages{};
   for (size_t index = 0; index < kBatchSize; ++index) {
     Buffer& buffer = buffers[index];
@@ -102,15 +118,19 @@ extern "C" int receive_items(int socket, int feed_index, const ReceivedItem** it
                                .msg_controllen = buffer.control.size()};
   }
   const int message_count = recvmmsg(socket, messages.data(), kBatchSize, MSG_DONTWAIT, nullptr);
-  int item_count = 0;
+  results.clear();
   for (int index = 0; index < message_count; ++index) {
-    const ReceivedItem item = parse_datagram(messages[index], buffers[index].data.data(), feed_index);
-    if (item_count == 0 || !merge_item(results[item_count - 1], item)) {
-      results[item_count++] = item;
-    }
+    const MessageInfo info = parse_control_messages(messages[index]);
+    uint32_t offset = 0;
+    do {
+      const uint32_t size = std::min(info.segment_size, messages[index].msg_len - offset);
+      const ReceivedItem item = parse_datagram(info, buffers[index].data.data() + offset, size, feed_index);
+      if (results.empty() || !merge_item(results.back(), item)) results.push_back(item);
+      offset += size;
+    } while (offset < messages[index].msg_len);
   }
   *items = results.data();
-  return message_count < 0 ? -1 : item_count;
+  return message_count < 0 ? -1 : static_cast<int>(results.size());
 }
 
 }  // namespace verifier

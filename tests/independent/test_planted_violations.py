@@ -329,3 +329,94 @@ def test_slow_send_excuses_only_its_own_packet(run, sequences, expected):
         entry = {"type": "slow_send", "subject": "feed", "time": 10, "stream": 0, "sequence": sequence}
         run.extra_entries.append(entry | {"duration": 0.02})
     assert run.get_broken_rules() == expected
+
+
+@pytest.mark.parametrize(
+    "start, end, target, expected",
+    [
+        (13, 13.4, "client-us", set()),
+        (12, 12.4, "client-us", {"signal_loss_late"}),
+        (13.6, 14, "client-us", {"signal_loss_late"}),
+        (13, 13.4, "edge-us-1", {"signal_loss_late"}),
+    ],
+)
+def test_only_a_cpu_limit_of_the_client_before_the_deadline_excuses_late_signal_loss(
+    blackout, start, end, target, expected
+):
+    """The first empty slot is at 12.5 s, so signal_lost is due at 13.5 s."""
+    blackout.plan.faults.append(Fault("cpu_limit", start, end, [target], value=0.01))
+    blackout.drop_packets(500, 699)
+    blackout.report_gap(500, 699)
+    blackout.other_output.append((get_slot(500) + 1.1, make_event("signal_lost")))
+    assert blackout.get_broken_rules() == expected
+
+
+@pytest.mark.parametrize("other_site, expected", [("site", {"refused_with_capacity"}), ("other-site", set())])
+def test_outputs_of_one_site_count_once_in_the_load_of_a_region(run, other_site, expected):
+    run.plan.subscriptions[0].site = "site"
+    run.plan.subscriptions.append(Subscription("other", "client-us", "feed", 3, 44, other_site))
+    run.extra_entries.append({"type": "exit", "subject": "other", "time": 44, **run.exits["other"]})
+    run.verdicts.append((3.05, make_event("refused", reason="region_full")))
+    assert run.get_broken_rules() == expected
+
+
+@pytest.fixture
+def takeover():
+    """The standby's epoch begins at packet 1000."""
+    return ModelRun(takeover_index=1000)
+
+
+def test_seamless_takeover_passes(takeover):
+    report = takeover.check()
+    assert report.violations == []
+    assert report.counts["packets_saved"] == PACKET_COUNT
+
+
+@pytest.mark.parametrize("first, last", [(995, 999), (1000, 1004), (1500, 1504)])
+def test_takeover_excuses_no_packet(takeover, first, last):
+    takeover.lose_packets(first, last)
+    assert [(violation.rule, violation.packet_count) for violation in takeover.check().violations] == [("missed", 5)]
+
+
+def test_payload_repeated_by_a_standby_is_caught(takeover):
+    takeover.other_output.append((get_slot(1000) + 0.001, takeover.make_payload(999)))
+    assert takeover.get_broken_rules() == {"out_of_order"}
+
+
+@pytest.mark.parametrize("index, expected", [(999, set()), (940, {"never_saved"}), (1001, {"never_saved"})])
+def test_only_the_last_second_before_a_takeover_may_be_unacknowledged(takeover, index, expected):
+    del takeover.save_times[index]
+    assert takeover.get_broken_rules() == expected
+
+
+def test_takeover_that_was_not_injected_does_not_pass(run):
+    run.plan.faults.append(Fault("takeover", 20, 21, ["feed"]))
+    assert run.get_broken_rules() == {"record_incomplete"}
+
+
+@pytest.fixture
+def srt_call(run):
+    """The viewer is an SRT caller of edge-us-1, and so has no events."""
+    run.plan.subscriptions[0].is_srt_caller = True
+    run.verdicts = []
+    return run
+
+
+def test_packet_that_an_srt_caller_lacks_is_missed(srt_call):
+    assert srt_call.get_broken_rules() == set()
+    srt_call.drop_packets(500, 600)
+    assert srt_call.get_broken_rules() == {"missed"}
+
+
+def test_srt_caller_that_gets_nothing_is_caught(srt_call):
+    srt_call.releases = {}
+    assert srt_call.get_broken_rules() == {"start_late"}
+
+
+@pytest.mark.parametrize(
+    "edge, first, expected", [("edge-us-1", 900, set()), ("edge-us-1", 870, {"missed"}), ("edge-us-2", 900, {"missed"})]
+)
+def test_only_the_crash_of_its_own_edge_ends_an_srt_call(srt_call, edge, first, expected):
+    srt_call.plan.faults.append(Fault("kill", 20, 22, [edge]))
+    srt_call.drop_packets(first, PACKET_COUNT - 1)
+    assert srt_call.get_broken_rules() == expected

@@ -11,6 +11,7 @@ from verifier.payload import Identity, seal_payload
 from verifier.timestamped_socket import TimestampedSocket
 
 FEED_INDEX = 258
+UDP_SEGMENT = 103
 
 
 @pytest.fixture
@@ -54,3 +55,14 @@ def test_socket_overflow_is_detected(receiver):
     transfer_datagrams(receiver, map(make_packet, range(100)))
     transfer_datagrams(receiver, [make_packet(100)])
     assert receiver.has_overflowed
+
+
+def test_every_datagram_of_a_gro_batch_is_verified():
+    receiver = TimestampedSocket(Clock(), PROGRAM.with_name("libverifier_receiver.so"), FEED_INDEX, has_gro=True)
+    corrupt_packet, short_packet = b"\x46" + make_packet(2)[1:], make_packet(5)[:100]
+    batch = [make_packet(0), make_packet(1), corrupt_packet, make_packet(3), make_packet(4), short_packet]
+    with receiver.open_sender() as sender:
+        sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, len(corrupt_packet))
+        sender.send(b"".join(batch))
+    contents = [item if isinstance(item, bytes) else (item.first, item.last) for _, item in receiver.receive_all()]
+    assert contents == [(0, 1), corrupt_packet, (3, 4), short_packet]

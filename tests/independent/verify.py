@@ -2,6 +2,7 @@
 """Plans, records and checks a run of feedrelay on one or many machines. See docs/verification.md."""
 
 import argparse
+import dataclasses
 import json
 import sys
 from pathlib import Path
@@ -16,6 +17,8 @@ from verifier.network_files import write_network_files
 from verifier.plan import load_plan, save_plan
 from verifier.record import load_record, open_record_file
 from verifier.scenarios import SCENARIOS
+from verifier.surge_scenario import SurgeShape, make_surge_plan
+from verifier.time_table import format_time_table
 
 
 def parse_address(text: str) -> tuple[str, int]:
@@ -33,6 +36,12 @@ def run_plan_command(options: argparse.Namespace) -> int:
 
 def run_scenario_command(options: argparse.Namespace) -> int:
     save_plan(SCENARIOS[options.name](options.scale, options.seed), options.output)
+    return 0
+
+
+def run_surge_command(options: argparse.Namespace) -> int:
+    shape = SurgeShape(**{field.name: getattr(options, field.name) for field in dataclasses.fields(SurgeShape)})
+    save_plan(make_surge_plan(shape, options.scale, options.seed), options.output)
     return 0
 
 
@@ -68,6 +77,16 @@ def run_check_command(options: argparse.Namespace) -> int:
     return 1 if report.violations else 0
 
 
+def run_table_command(options: argparse.Namespace) -> int:
+    print(format_time_table(load_plan(options.plan), load_record(options.record_dir), options.tunnel_process))
+    return 0
+
+
+def run_network_command(options: argparse.Namespace) -> int:
+    write_network_files(load_plan(options.plan), options.program, options.network_dir)
+    return 0
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -83,7 +102,12 @@ def parse_options() -> argparse.Namespace:
     scenario = commands.add_parser("scenario", help="write the plan of a predefined scenario")
     scenario.set_defaults(run_command=run_scenario_command)
     scenario.add_argument("name", choices=SCENARIOS)
-    scenario.add_argument("--scale", type=float, default=1, help="multiplies the bitrates of 20 to 35 Mbit/s")
+
+    surge = commands.add_parser("surge", help="write the plan of the whole tournament", description=SurgeShape.__doc__)
+    surge.set_defaults(run_command=run_surge_command)
+    for field in dataclasses.fields(SurgeShape):
+        option = "--" + field.name.replace("_", "-")
+        surge.add_argument(option, type=field.type, default=field.default, help=f"default: {field.default}")
 
     reference = commands.add_parser("reference", help="serve the run's time")
     reference.set_defaults(run_command=run_reference_command)
@@ -109,18 +133,27 @@ def parse_options() -> argparse.Namespace:
     check = commands.add_parser("check", help="check the record; exit with 1 on any violation")
     check.set_defaults(run_command=run_check_command)
 
-    for command in (plan, scenario):
+    network = commands.add_parser("network", help="write network.toml, keys and profiles for a plan")
+    network.set_defaults(run_command=run_network_command)
+
+    table = commands.add_parser("table", help="show where a run's time went, as Markdown")
+    table.set_defaults(run_command=run_table_command)
+    table.add_argument("--tunnel-process", default="", metavar="NAME", help="a process that carries the traffic")
+
+    for command in (scenario, surge):
+        command.add_argument("--scale", type=float, default=1, help="multiplies the bitrates of 20 to 35 Mbit/s")
+    for command in (plan, scenario, surge):
         command.add_argument("--output", type=Path, required=True)
         command.add_argument("--seed", type=int, default=0)
-    for command in (plan, host, namespaces):
+    for command in (plan, network, host, namespaces):
         command.add_argument("--program", type=Path, required=True, help="the feedrelay executable")
     for command in (host, namespaces):
         command.add_argument("--receiver-library", type=Path, required=True, help="the build's libverifier_receiver.so")
-    for command in (plan, host):
+    for command in (plan, network, host):
         command.add_argument("--network-dir", type=Path, required=True)
-    for command in (host, namespaces, check):
+    for command in (network, host, namespaces, check, table):
         command.add_argument("--plan", type=Path, required=True)
-    for command in (reference, host, namespaces, check):
+    for command in (reference, host, namespaces, check, table):
         command.add_argument("--record-dir", type=Path, required=True)
     return parser.parse_args()
 

@@ -36,8 +36,10 @@ class AdmissionCheck:
         edges = self.find_usable_machines("edge", time)
         uplinks = sorted(self.plan.get_machine(edge).uplink_mbps or float("inf") for edge in edges)
         clients = {machine.name for machine in self.plan.find_machines("client", self.client.region)}
-        feeds = [s.feed for s in self.plan.subscriptions if s.machine in clients and s.start <= time < s.end]
-        load = sum(self.plan.get_feed(feed).bitrate_mbps for feed in feeds)
+        active = [s for s in self.plan.subscriptions if s.machine in clients and s.start <= time < s.end]
+        bitrates = {feed.name: feed.bitrate_mbps for feed in self.plan.feeds}
+        # A site receives a feed once, however many of its outputs take it.
+        load = sum(bitrates[feed] for _, feed in {(s.site or s.name, s.feed) for s in active})
         samples = [self.evidence.record.find_entries(edge, "cpu") for edge in edges]
         is_saturated = all(any(abs(s["time"] - time) < 3 and s["busy"] >= SATURATED_CPU for s in e) for e in samples)
         return CAPACITY_HEADROOM * load > sum(uplinks[:-1]) or is_saturated
@@ -112,6 +114,9 @@ class AdmissionCheck:
         request_time = self.evidence.get_first_time(self.subscription.name, "request")
         if request_time is not None:
             self.report.add_duration("request_lag", request_time - self.subscription.start)
+            if self.subscription.is_srt_caller:
+                # Its verdict is not recorded, so it counts as accepted at the latest time allowed.
+                return self.check_start(request_time, request_time + ANSWER_TIMEOUT)
             self.check_verdicts(request_time)
             if accept_times := self.evidence.get_event_times(self.subscription.name, "accepted"):
                 self.check_start(request_time, accept_times[0])

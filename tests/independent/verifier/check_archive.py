@@ -72,7 +72,8 @@ class SavingCheck:
         packet_count = frame.last - frame.first + 1
         if save_time == float("inf"):
             self.report.counts["packets_unsaved"] += packet_count
-            return "never_saved" if frame.time < stream.stop - 1 else ""
+            is_before_takeover = stream.takeover_time is not None and 0 <= stream.takeover_time - frame.time <= 1
+            return "never_saved" if frame.time < stream.stop - 1 and not is_before_takeover else ""
         self.report.counts["packets_saved"] += packet_count
         self.report.add_duration("save_lag", save_time - frame.time, packet_count)
         return "saved_late" if save_time > frame.time + SAVE_TIMEOUT and self.can_save(stream, frame.time) else ""

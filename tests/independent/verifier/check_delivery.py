@@ -23,6 +23,8 @@ class DeliveryCheck:
         self.stream_index: int | None = None
         self.sequence = 0
         self.has_released = False
+        # SRT has no events, so a caller is told of no gap, loss of signal or epoch.
+        self.has_events = not subscription.is_srt_caller
         self.is_epoch_change_signalled = False
         self.signal_loss_time: float | None = None
         # The frames that were not released since the last release.
@@ -53,16 +55,16 @@ class DeliveryCheck:
             detail = f"{stream_index}:{first}..{last} when {self.stream_index}:{self.sequence} was next"
             self.add_violation(rule, time, detail)
             return stream_index == self.stream_index and last >= self.sequence
-        if stream_index > self.stream_index and not self.is_epoch_change_signalled:
+        if stream_index > self.stream_index and self.has_events and not self.is_epoch_change_signalled:
             self.add_violation("epoch_not_signalled", time, f"stream {stream_index} began without epoch_changed")
         while stream_index > self.stream_index:
             self.skip_packets(self.streams[self.stream_index].get_packet_count())
             self.stream_index, self.sequence = self.stream_index + 1, 0
         self.is_epoch_change_signalled = False
-        if first > self.sequence:
+        if first > self.sequence and self.has_events:
             detail = f"{self.sequence}..{first - 1} of stream {stream_index} neither released nor reported"
             self.add_violation("unreported", time, detail, first - self.sequence)
-            self.skip_packets(first)
+        self.skip_packets(first)
         return True
 
     def check_signal_loss(self) -> None:
@@ -78,7 +80,8 @@ class DeliveryCheck:
     def settle_missing_frames(self) -> None:
         if not self.missing_frames:
             return
-        self.check_signal_loss()
+        if self.has_events:
+            self.check_signal_loss()
         for is_healthy, group in itertools.groupby(self.missing_frames, self.is_healthy):
             frames = list(group)
             packet_count = sum(frame.last - frame.first + 1 for frame in frames)

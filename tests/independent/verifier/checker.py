@@ -1,12 +1,15 @@
 """Checks the record of a run against every promise that a client can observe."""
 
+import math
+from collections import defaultdict
+
 from .check_admission import AdmissionCheck
 from .check_alarms import check_mtu_warnings, check_suspensions
 from .check_archive import ReplayCheck, SavingCheck
 from .check_delivery import DeliveryCheck
 from .evidence import Evidence
 from .plan import LINK_FAULTS, Plan
-from .record import Record
+from .record import Entry, Record
 from .report import Report
 
 ACCEPTED_EXIT_STATUSES = {"subscription": (0,), "replay": (0, 4)}
@@ -46,6 +49,10 @@ def check_injection(evidence: Evidence) -> None:
             if is_expected and fault.start < fault.end and index not in injected:
                 detail = f"{fault.describe()} was not injected"
                 evidence.report.add_violation("record_incomplete", name, fault.start, detail)
+    for fault in (fault for fault in plan.faults if fault.kind == "takeover"):
+        for feed in (feed for feed in fault.targets if not record.find_entries(feed, "takeover")):
+            detail = f"{fault.describe()} was not injected"
+            evidence.report.add_violation("record_incomplete", feed, fault.start, detail)
 
 
 def describe_conditions(evidence: Evidence) -> None:
@@ -64,17 +71,22 @@ def describe_conditions(evidence: Evidence) -> None:
 def annotate_violations(evidence: Evidence) -> None:
     """Adds the recent faults, and any stall of the subscriber's machine, as leads for debugging."""
     machines = {item.name: item.machine for item in evidence.plan.subscriptions}
-    stalls = {name: evidence.record.find_entries(name, "host_stall") for name in set(machines.values())}
-    faults = [fault for fault in evidence.health.faults if fault.kind != "clock_drift"]
+    stalls: dict[tuple[str, int], list[Entry]] = defaultdict(list)
+    for name in set(machines.values()):
+        for stall in evidence.record.find_entries(name, "host_stall"):
+            start, end = stall["time"] - STALL_MARGIN, stall["time"] + stall["duration"] + STALL_MARGIN
+            for second in range(math.floor(start), math.floor(end) + 1):
+                stalls[name, second].append(stall)
+    faults = [(fault, fault.describe()) for fault in evidence.health.faults if fault.kind != "clock_drift"]
     for violation in evidence.report.violations:
         time = violation.time
         violation.faults = [
-            fault.describe()
-            for fault in faults
-            if fault.get_overlap(time - CONTEXT_DURATION, time)
-            and (fault.kind != "stall" or violation.subject in fault.targets)
+            description
+            for fault, description in faults
+            if (fault.kind != "stall" or violation.subject in fault.targets)
+            and fault.get_overlap(time - CONTEXT_DURATION, time)
         ]
-        for stall in stalls.get(machines.get(violation.subject, ""), []):
+        for stall in stalls.get((machines.get(violation.subject, ""), math.floor(time)), []):
             if stall["time"] - STALL_MARGIN < time < stall["time"] + stall["duration"] + STALL_MARGIN:
                 violation.host_stall = max(violation.host_stall, stall["duration"])
 
@@ -83,7 +95,8 @@ def check_run(plan: Plan, record: Record) -> Report:
     evidence = Evidence(plan, record)
     check_processes(evidence)
     check_injection(evidence)
-    for subscription in plan.subscriptions:
+    # In this order, the cache of Health serves all of a machine's subscriptions of one feed.
+    for subscription in sorted(plan.subscriptions, key=lambda item: (item.machine, item.feed)):
         AdmissionCheck(evidence, subscription).run()
         DeliveryCheck(evidence, subscription).run()
     for feed in plan.feeds:

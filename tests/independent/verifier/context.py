@@ -30,15 +30,17 @@ class HostContext:
         return open_record_file(self.record_directory, f"{self.machine.name}.{part}")
 
     def start_program(self, log_name: str, arguments: list[str], **options: Any) -> "subprocess.Popen[bytes]":
+        return self.start_command(log_name, [str(self.program), *arguments, "--log-level", self.log_level], **options)
+
+    def start_command(self, log_name: str, command: list[str], **options: Any) -> "subprocess.Popen[bytes]":
         with (self.log_directory / f"{log_name}.log").open("ab") as log:
             log.write(f"--- started at run time {self.clock.get_time():.3f}\n".encode())
             log.flush()
-            command = [str(self.program), *arguments, "--log-level", self.log_level]
             prefix = get_join_prefix(self.cpu_group) if self.cpu_group else []
             return subprocess.Popen(prefix + command, stdin=subprocess.DEVNULL, stderr=log, **options)
 
     def get_client_arguments(self, subcommand: str, feed: str) -> list[str]:
-        profile = get_profile_path(self.network_directory, self.machine)
+        profile = get_profile_path(self.network_directory, self.machine.name)
         return [subcommand, "--profile", str(profile), "--feed", feed]
 
     def is_fault_active(self, kind: str, target: str) -> bool:

@@ -5,6 +5,7 @@ from .plan import Plan
 from .publication import read_streams
 from .record import Record
 from .report import Report
+from .standby import translate_standby_epochs
 
 
 class Evidence:
@@ -12,6 +13,7 @@ class Evidence:
         self.plan = plan
         self.record = record
         self.health = Health(plan, get_observed_faults(plan, record))
+        translate_standby_epochs(plan, record)
         self.streams = {feed.name: read_streams(record.entries[feed.name]) for feed in plan.feeds}
         self.report = Report()
 

@@ -5,16 +5,28 @@ import functools
 import itertools
 from collections import defaultdict
 
-from .plan import LINK_FAULTS, PATH_COUNT, STOP_FAULTS, Fault, Machine, Plan
+from .plan import LINK_FAULTS, PATH_COUNT, STOP_FAULTS, Fault, Machine, Plan, Subscription
 from .record import Record
 
 RESTART_TIME = 2.0
 ROUND_TRIP_COUNT = 6
 # A slot is known to within the clock errors of two machines, so one this close before a freeze may lie inside it.
 SLOT_UNCERTAINTY = 0.005
+PATH_HEALTH_CACHE_SIZE = 1 << 16
 DOWN_FAULTS = (*STOP_FAULTS, "outage", "kill_publisher")
 FREEZE_FAULTS = ("pause", "stall")
 BLOCKING_FAULTS = (*LINK_FAULTS, *DOWN_FAULTS, *FREEZE_FAULTS, "cpu_limit")
+
+
+def find_disconnection(caller: Subscription, record: Record, faults: list[Fault]) -> list[Fault]:
+    """A single SRT connection has no failover, so it is owed nothing once its edge has stopped."""
+    stop_times = [
+        fault.start
+        for request in record.find_entries(caller.name, "request")
+        for fault in faults
+        if fault.kind in DOWN_FAULTS and request["edge"] in fault.targets and fault.end + RESTART_TIME > request["time"]
+    ]
+    return [Fault("outage", min(stop_times), caller.end, [caller.name])] if stop_times else []
 
 
 def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
@@ -33,6 +45,8 @@ def get_observed_faults(plan: Plan, record: Record) -> list[Fault]:
             Fault("stall", a["time"] - SLOT_UNCERTAINTY, b["time"], [subscription.name])
             for a, b in zip(stalls, resumes)
         ]
+        if subscription.is_srt_caller:
+            faults += find_disconnection(subscription, record, faults)
     for feed in plan.feeds:
         starts, stops = (record.find_entries(feed.name, kind) for kind in ("start", "stop"))
         crashed_streams = {entry["stream"] for entry in record.find_entries(feed.name, "crash")}
@@ -65,7 +79,10 @@ class Health:
         self.clients = {machine.name for machine in plan.find_machines("client")}
         self.get_venue_machine = functools.cache(plan.get_venue_machine)
         self.get_gateway_chains = functools.cache(self.compute_gateway_chains)
+        self.get_edge_chains = functools.cache(self.compute_edge_chains)
         self.get_round_trip = functools.cache(self.compute_round_trip)
+        self.get_path_health = functools.lru_cache(PATH_HEALTH_CACHE_SIZE)(self.compute_path_health)
+        self.blocked_names = {name for block in self.blocks for name in block.targets}
 
     def extend_fault(self, fault: Fault) -> Fault:
         is_short_freeze = fault.kind in FREEZE_FAULTS and fault.end - fault.start <= self.maximum_interruption
@@ -117,15 +134,22 @@ class Health:
             chains |= improved
         return chains
 
+    def compute_edge_chains(self, venue_name: str, region: str, blocks: frozenset[int]) -> dict[str, float]:
+        edges = self.plan.find_machines("edge", region)
+        return self.extend_chains(self.get_gateway_chains(venue_name, blocks), edges, blocks)
+
     def compute_round_trip(self, venue_name: str, client_name: str, blocks: frozenset[int]) -> float:
         """Returns the round trip of the shortest chain that avoids `blocks`, or infinity."""
         client = self.plan.get_machine(client_name)
-        edges = self.plan.find_machines("edge", client.region)
-        chains = self.extend_chains(self.get_gateway_chains(venue_name, blocks), edges, blocks)
+        chains = self.get_edge_chains(venue_name, client.region, blocks)
         return self.extend_chains(chains, [client], blocks).get(client.name, float("inf"))
 
     def has_healthy_path(self, feed: str, client: str, subscription: str, timestamp: float) -> bool:
         """Applies the definition of a healthy path to a packet with that source timestamp."""
+        # A machine's subscriptions of one feed share the result, unless a fault names one of them.
+        return self.get_path_health(feed, client, subscription if subscription in self.blocked_names else "", timestamp)
+
+    def compute_path_health(self, feed: str, client: str, subscription: str, timestamp: float) -> bool:
         slot = timestamp + self.plan.delay
         endpoints = {feed, subscription}
         machine_blocks, endpoint_blocks, interruptions = set(), set(), []

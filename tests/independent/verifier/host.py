@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Any, Callable
 
@@ -14,8 +15,9 @@ from .context import HostContext
 from .host_monitor import monitor_cpu_use, monitor_stalls
 from .machine_faults import MachineFaults
 from .node_faults import NodeFaults
-from .plan import NODE_ROLES
+from .plan import NODE_ROLES, Subscription
 from .recorder import run_replay, run_subscriptions
+from .site_recorder import run_site
 from .source import run_source
 
 SUBSCRIPTIONS_PER_RECORDER = 40
@@ -31,11 +33,16 @@ def start_process(function: Callable[..., None], *arguments: Any) -> multiproces
 def start_workload(context: HostContext) -> list[multiprocessing.Process]:
     plan, machine = context.plan, context.machine
     feeds = [feed for feed in plan.feeds if plan.get_venue_machine(feed.name) == machine]
-    subscriptions = [subscription for subscription in plan.subscriptions if subscription.machine == machine.name]
+    sites: dict[str, list[Subscription]] = defaultdict(list)
+    for subscription in plan.subscriptions:
+        if subscription.machine == machine.name:
+            sites[subscription.site].append(subscription)
+    subscriptions = sites.pop("", [])
     recorder_count = min(-(-len(subscriptions) // SUBSCRIPTIONS_PER_RECORDER), len(os.sched_getaffinity(0)))
     return [
         *(start_process(run_source, context, feed) for feed in feeds),
         *(start_process(run_subscriptions, context, subscriptions[i::recorder_count]) for i in range(recorder_count)),
+        *(start_process(run_site, context, outputs) for outputs in sites.values()),
         *(start_process(run_replay, context, replay) for replay in plan.replays if replay.machine == machine.name),
     ]
 

@@ -30,7 +30,7 @@ def record_run(
     """Writes the network's files, the logs and the record to `directory`. `reference` is IP:PORT."""
     directory.mkdir(parents=True, exist_ok=True)
     save_plan(plan, directory / "plan.json")
-    write_network_files(plan, program, directory / "network")
+    write_network_files(plan, program, directory / "network", get_prefix(None))
 
     def start_command(machine: Machine | None, *arguments: str | Path) -> subprocess.Popen[bytes]:
         command: list[str | Path] = [*get_prefix(machine), sys.executable, VERIFY, *arguments]

@@ -36,6 +36,9 @@ class Machine:
     def get_bulk_port(self, path: int) -> int:
         return self.port + 2 * path + 1
 
+    def get_srt_port(self) -> int:
+        return self.port + 2 * PATH_COUNT
+
 
 @dataclass
 class Feed:
@@ -44,13 +47,29 @@ class Feed:
     bitrate_mbps: float
     keyframe_interval: float = 1.0
     start: float = 0
+    # Whether a second publisher gets the same datagrams.
+    has_standby: bool = False
 
 
 @dataclass
 class Subscription:
+    """The subscriptions of one `site` are outputs of one process. Any other has a process of its own."""
+
     name: str
     machine: str
     feed: str
+    start: float
+    end: float
+    site: str = ""
+    # Whether the process is srt-live-transmit, with one connection to an edge.
+    is_srt_caller: bool = False
+
+
+@dataclass
+class Phase:
+    """A part of the run that the time table reports separately."""
+
+    name: str
     start: float
     end: float
 
@@ -65,7 +84,9 @@ class Replay:
 
 @dataclass
 class Fault:
-    """A fault on `targets`: machines, except for "stall" (subscriptions) and "kill_publisher" (feeds).
+    """A fault on `targets`: machines, except for "stall" (subscriptions), "kill_publisher" and "takeover" (feeds).
+
+    "takeover" kills the active publisher of a feed that has a standby, for good. It excuses no packet.
 
     A link fault lies between `targets` and `peers`, on one path or on all. Under "one_way_partition" the targets do
     not hear the peers. `value` is the percentage of "heavy_loss", the seconds of "clock_step" or the parts per million
@@ -114,6 +135,7 @@ class Plan:
     replays: list[Replay] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     loss_percent: dict[str, float] = field(default_factory=dict)
+    phases: list[Phase] = field(default_factory=list)
 
     def get_machine(self, name: str) -> Machine:
         return next(machine for machine in self.machines if machine.name == name)
@@ -134,7 +156,9 @@ class Plan:
 
 def load_plan(path: Path) -> Plan:
     values: dict[str, Any] = json.loads(path.read_text())
-    item_types = dict(machines=Machine, feeds=Feed, subscriptions=Subscription, replays=Replay, faults=Fault)
+    item_types = dict(
+        machines=Machine, feeds=Feed, subscriptions=Subscription, replays=Replay, faults=Fault, phases=Phase
+    )
     for key, item_type in item_types.items():
         values[key] = [item_type(**item) for item in values.get(key, [])]
     return Plan(**values)

@@ -22,10 +22,11 @@ class SavedRange(NamedTuple):
 
 @dataclass
 class PublishedStream:
-    """The datagrams sent to one publisher process, which are one epoch."""
+    """The datagrams sent to one publisher process, which are one epoch, and to its standby."""
 
     start: float
     stop: float = float("inf")
+    takeover_time: float | None = None
     ready_time: float | None = None
     epoch: object = None
     frames: list[Frame] = field(default_factory=list)
@@ -60,7 +61,9 @@ def read_streams(entries: list[Entry]) -> list[PublishedStream]:
             stream.send_durations[entry["sequence"]] = entry["duration"]
         elif entry["type"] == "stop":
             stream.stop = entry["time"]
-        elif event.get("event") == "ready":
+        elif entry["type"] == "takeover":
+            stream.takeover_time = entry["time"]
+        elif event.get("event") == "ready" and not entry.get("is_standby"):
             stream.epoch, stream.ready_time = event["epoch"], entry["time"]
     for entry in entries:
         event = entry.get("event", {})

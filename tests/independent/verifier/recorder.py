@@ -1,10 +1,11 @@
-"""Runs `feedrelay subscribe` and `feedrelay replay`, and records what they put out."""
+"""Runs `feedrelay subscribe`, SRT callers and `feedrelay replay`, and records what they put out."""
 
 import signal
 import subprocess
 import time
 
 from .context import HostContext
+from .network_files import get_srt_urls_path
 from .output_log import OutputLog
 from .payload import PAYLOAD_BYTES
 from .plan import Replay, Subscription
@@ -12,6 +13,7 @@ from .record import WriteEntry
 from .timestamped_socket import TimestampedSocket
 
 POLL_INTERVAL = 0.02
+EXIT_TIMEOUT = 10
 
 
 class RunningSubscription:
@@ -24,11 +26,23 @@ class RunningSubscription:
         self.is_stalled = False
         self.has_left = False
 
-        arguments = context.get_client_arguments("subscribe", subscription.feed)
-        arguments += ["--output", f"udp://127.0.0.1:{self.output.port}", "--events", "-"]
+        start_process = self.start_srt_caller if subscription.is_srt_caller else self.start_subscriber
+        self.process = start_process(context, f"udp://127.0.0.1:{self.output.port}")
+
+    def start_subscriber(self, context: HostContext, output_url: str) -> "subprocess.Popen[bytes]":
+        arguments = context.get_client_arguments("subscribe", self.subscription.feed)
+        arguments += ["--output", output_url, "--events", "-"]
         self.log.add_entry("request", self.clock.get_time())
         with self.output.open_sender() as events:
-            self.process = context.start_program(subscription.name, arguments, stdout=events)
+            return context.start_program(self.subscription.name, arguments, stdout=events)
+
+    def start_srt_caller(self, context: HostContext, output_url: str) -> "subprocess.Popen[bytes]":
+        """Calls the first URL of the grant once, and records which edge that is."""
+        url = get_srt_urls_path(context.network_directory, self.subscription.name).read_text().split()[0]
+        edge = next(m for m in context.plan.find_machines("edge") if f"//{m.ip}:{m.get_srt_port()}?" in url)
+        self.log.add_entry("request", self.clock.get_time(), edge=edge.name)
+        command = ["srt-live-transmit", "-autoreconnect:no", url.replace("FEED", self.subscription.feed), output_url]
+        return context.start_command(self.subscription.name, command, stdout=subprocess.DEVNULL)
 
     def poll(self) -> bool:
         """Returns whether the process is still running."""
@@ -51,7 +65,7 @@ class RunningSubscription:
             self.has_left = True
             self.log.add_entry("leave", now)
             self.process.send_signal(signal.SIGINT)
-        if now >= self.subscription.end + 10:
+        if now >= self.subscription.end + EXIT_TIMEOUT:
             self.process.kill()
         return True
 

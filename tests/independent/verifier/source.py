@@ -21,8 +21,25 @@ def find_free_port() -> int:
         return int(probe.getsockname()[1])
 
 
+class Publisher:
+    def __init__(self, context: HostContext, feed: Feed, is_standby: bool) -> None:
+        self.is_standby = is_standby
+        self.events = TimestampedSocket(context.clock, context.receiver_library, context.plan.get_feed_index(feed.name))
+        self.input_address = ("127.0.0.1", find_free_port())
+        name = f"{feed.name}.standby" if is_standby else feed.name
+        arguments = context.get_client_arguments("publish", feed.name)
+        arguments += ["--input", f"udp://127.0.0.1:{self.input_address[1]}", "--events", "-"]
+        arguments += ["--spool-dir", str(context.data_directory / name), *(["--standby"] if is_standby else [])]
+        with self.events.open_sender() as output:
+            self.process = context.start_program(name, arguments, stdout=output)
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
 class Stream:
-    """One publisher process and the datagrams sent to it."""
+    """One publisher process, its standby if the feed has one, and the datagrams sent to them."""
 
     def __init__(self, context: HostContext, feed: Feed, number: int) -> None:
         self.context = context
@@ -30,32 +47,43 @@ class Stream:
         self.number = number
         self.write_entry = context.open_record(feed.name)
         self.feed_index = context.plan.get_feed_index(feed.name)
-        self.events = TimestampedSocket(context.clock, context.receiver_library, self.feed_index)
         self.sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.input_address = ("127.0.0.1", find_free_port())
         self.encoder = PayloadEncoder()
         self.is_ready = False
         self.frame_count = 0
         self.sequence = 0
         self.packet_credit = 0.0
 
-        arguments = context.get_client_arguments("publish", feed.name)
-        arguments += ["--input", f"udp://127.0.0.1:{self.input_address[1]}", "--events", "-"]
-        arguments += ["--spool-dir", str(context.data_directory / feed.name)]
         self.add_entry("start", context.clock.get_time())
-        with self.events.open_sender() as output:
-            self.process = context.start_program(feed.name, arguments, stdout=output)
+        self.publishers = [Publisher(context, feed, is_standby=False)]
+        self.killed_publishers: list[Publisher] = []
 
     def add_entry(self, entry_type: str, entry_time: float, **values: object) -> None:
         common = {"type": entry_type, "subject": self.feed.name, "time": round(entry_time, 4), "stream": self.number}
         self.write_entry(common | values)
 
     def read_events(self) -> None:
-        for receive_time, data in self.events.receive_all():
-            assert isinstance(data, bytes), "the publisher wrote a media packet to its events"
-            for event in map(json.loads, data.splitlines()):
-                self.is_ready |= event["event"] == "ready"
-                self.add_entry("event", receive_time, event=event)
+        for publisher in self.publishers:
+            for receive_time, data in publisher.events.receive_all():
+                assert isinstance(data, bytes), "the publisher wrote a media packet to its events"
+                for event in map(json.loads, data.splitlines()):
+                    self.is_ready |= event["event"] == "ready"
+                    self.add_entry("event", receive_time, event=event, is_standby=publisher.is_standby)
+
+    def update_standby(self) -> None:
+        """Starts the standby once the active publisher is ready, and kills the latter for a takeover."""
+        if not (self.feed.has_standby and self.is_ready) or self.publishers[0].is_standby:
+            return
+        if len(self.publishers) == 1:
+            self.publishers.append(Publisher(self.context, self.feed, is_standby=True))
+        elif self.context.is_fault_active("takeover", self.feed.name):
+            self.add_entry("takeover", self.context.clock.get_time())
+            self.publishers[0].process.kill()
+            self.read_events()
+            self.killed_publishers.append(self.publishers.pop(0))
+
+    def get_exit_status(self) -> int | None:
+        return next((p.process.returncode for p in self.publishers if p.process.poll() is not None), None)
 
     def send_frame(self) -> None:
         frames_per_keyframe = round(self.feed.keyframe_interval / FRAME_INTERVAL)
@@ -72,7 +100,8 @@ class Stream:
         for index, body in enumerate(bodies):
             send_time = clock.get_time()
             payload = seal_payload(body, Identity(self.feed_index, self.number, self.sequence, send_time))
-            self.sender.sendto(payload, self.input_address)
+            for publisher in self.publishers:
+                self.sender.sendto(payload, publisher.input_address)
             if (send_duration := clock.get_time() - send_time) > SLOW_SEND_THRESHOLD:
                 self.add_entry("slow_send", send_time, sequence=self.sequence, duration=send_duration)
             if index == 0:
@@ -83,19 +112,20 @@ class Stream:
         """Returns at a scheduled kill, when the publisher exits, or after the last packets had time to be saved."""
         clock = self.context.clock
         deadline = clock.get_time()
-        while deadline < self.context.plan.duration + SAVE_TIME and self.process.poll() is None:
+        while deadline < self.context.plan.duration + SAVE_TIME and self.get_exit_status() is None:
             if self.context.is_fault_active("kill_publisher", self.feed.name):
                 break
             self.read_events()
+            self.update_standby()
             if self.is_ready and deadline < self.context.plan.duration:
                 self.send_frame()
             deadline += FRAME_INTERVAL
             clock.sleep_until(deadline)
-        if self.process.poll() is not None:
-            self.add_entry("crash", clock.get_time(), status=self.process.returncode)
+        if (exit_status := self.get_exit_status()) is not None:
+            self.add_entry("crash", clock.get_time(), status=exit_status)
         self.add_entry("stop", clock.get_time())
-        self.process.kill()
-        self.process.wait()
+        for publisher in self.publishers + self.killed_publishers:
+            publisher.kill_process()
         self.read_events()
 
 

@@ -12,15 +12,24 @@ from .output_log import PacketRange
 
 SO_TIMESTAMPNS = 35
 SO_RXQ_OVFL = 40
+UDP_GRO = 104
 CLOCK_STEP_THRESHOLD = 5.0
+known_wall_clock_offsets: list[float] = []
 
 
 def read_wall_clock_offset() -> float:
-    """Returns the monotonic time less the wall time. A reading that was preempted is repeated."""
+    """Returns the monotonic time less the wall time. A reading that was preempted is repeated.
+
+    Between clock steps every call returns the same value, so that the times of different sockets keep their order.
+    """
     while True:
         before, wall_time, after = time.monotonic(), time.time(), time.monotonic()
         if after - before < 50e-6:
-            return before - wall_time
+            break
+    offset = before - wall_time
+    if not known_wall_clock_offsets or abs(offset - known_wall_clock_offsets[-1]) > 0.001:
+        known_wall_clock_offsets.append(offset)
+    return known_wall_clock_offsets[-1]
 
 
 class ReceivedItem(ctypes.Structure):
@@ -41,7 +50,7 @@ class ReceivedItem(ctypes.Structure):
 
 
 class TimestampedSocket:
-    def __init__(self, clock: Clock, receiver_library: Path, feed_index: int) -> None:
+    def __init__(self, clock: Clock, receiver_library: Path, feed_index: int, has_gro: bool = False) -> None:
         self.library = ctypes.CDLL(str(receiver_library), use_errno=True)
         self.feed_index = feed_index
         self.clock = clock
@@ -49,6 +58,7 @@ class TimestampedSocket:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RXQ_OVFL, 1)
+        self.socket.setsockopt(socket.IPPROTO_UDP, UDP_GRO, has_gro)
         self.socket.bind(("127.0.0.1", 0))
         self.socket.setblocking(False)
         self.port: int = self.socket.getsockname()[1]
