@@ -279,8 +279,23 @@ def test_an_import_is_all_or_nothing_and_keeps_each_profile(network):
     import_rows(network.config_path, f"{HEADER}future,west,feed-0,{start},{end}\n")
     for name in ("radio", "future"):
         assert list_grants(network.config_path, name)[0]["windows"][0]["not_before"] == start
+    assert list_names("--at", "2099-06-11T19:00:00Z") == ["future", "radio"]
     run_feedrelay("revoke", "--config", network.config_path, "tv")
     assert "line 2: tv is revoked" in import_rows(network.config_path, text, expected_status=2).stderr
+
+
+def test_grant_and_amend_accept_times_after_now(network):
+    def assert_window(start_time, start_offset_s, end_offset_s):
+        [window] = list_grants(network.config_path, "tv")[0]["windows"]
+        for key, offset_s in [("not_before", start_offset_s), ("expires", end_offset_s)]:
+            assert start_time - 1 <= datetime.fromisoformat(window[key]).timestamp() - offset_s <= time.time() + 1
+
+    network.start_nodes()
+    start_time = time.time()
+    network.grant_profile("tv", *HOLDER_OPTIONS, "--not-before", "now+30m", "--expires", "now+2h")
+    assert_window(start_time, 1800, 7200)
+    amend(network.config_path, "tv", "--not-before", "now+10m", "--expires", "now+1h")
+    assert_window(start_time, 600, 3600)
 
 
 def test_each_command_of_the_operator_prints_json(network, live_feed, tmp_path):

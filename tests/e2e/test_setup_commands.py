@@ -100,6 +100,10 @@ def test_rights_holder_profile_carries_its_limits_through_a_windows_editor(netwo
         ("--venue stadium --expires 2001-01-01T00:00:00Z", "not within the next 100 years"),
         ("--venue stadium --not-before 01/02/2090", "is not a time"),
         ("--venue stadium --not-before 2090-01-01T00:00:00Z", "not before the grant's expiry"),
+        ("--venue stadium --not-before 2050-01-01T00:00:00Z --expires 2051-01-01T00:00:00Z", "is after 2043-01-"),
+        ("--venue stadium --not-before 1969-06-11T18:00:00Z", "not in the years 1970 to 2199"),
+        ("--venue stadium --expires now+1M", "M may be minutes or months"),
+        ("--venue stadium --expires 20900110", "is ambiguous"),
     ],
 )
 def test_grant_refuses_bad_options_and_writes_nothing(network, options, expected_message):

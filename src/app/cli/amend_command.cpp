@@ -8,7 +8,7 @@
 #include "app/cli/entry_distribution.h"
 #include "app/cli/grant_issuer.h"
 #include "app/cli/operator_output.h"
-#include "app/cli/selection_options.h"
+#include "app/cli/time_options.h"
 #include "core/security/revocation_list.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
@@ -43,15 +43,7 @@ Result<RightsChange> parse_change(const AmendOptions& options, WallTime now) {
     if (!expiry) return tl::unexpected(expiry.error());
     change.expiry = *expiry;
   }
-  if (const Result<> parsed = parse_time("--not-before", options.not_before, now, change.not_before); !parsed)
-    return tl::unexpected(parsed.error());
-  if (change.not_before != kLatestEncodedTime) return change;
-  // parse_time has clamped it, and an amendment can hold any time that an expiry can.
-  const Result<WallTime> start = parse_expiry(options.not_before.value_or(""), now);
-  if (!start)
-    return make_error("--not-before is invalid; expected RFC 3339 within {} years", kMaxGrantLifetime.count());
-  change.not_before = *start;
-  return change;
+  return parse_time("--not-before", options.not_before, now, change.not_before).map([&] { return change; });
 }
 
 // The client's certificates that are not revoked, with their amendments.
@@ -204,7 +196,7 @@ void add_change_options(CLI::App& command, AmendOptions& options) {
   add_list("--add-feeds", change.added_feeds, "Grant these feeds too");
   add_list("--remove-feeds", change.removed_feeds, "Withdraw these feeds");
   group->add_option("--not-before", options.not_before, "The start, live and recorded: such as 2030-06-11T18:00:00Z");
-  group->add_option("--expires", options.expiry, "The end, such as 2030-06-11T20:45:00Z; also after it has passed");
+  group->add_option("--expires", options.expiry, "The end, also after it has passed: 2030-06-11T20:45:00Z, or now+1h");
   CLI::Option* replay = group->add_flag("--replay", options.allows_replay, "Allow replay");
   group->add_flag("--no-replay", options.excludes_replay, "Allow live subscriptions only")->excludes(replay);
   group->add_option("--priority", change.priority, "Higher goes first when capacity is short");

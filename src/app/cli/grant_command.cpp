@@ -6,8 +6,8 @@
 #include "app/cli/grant_issuer.h"
 #include "app/cli/operator_output.h"
 #include "app/cli/option_checks.h"
-#include "app/cli/selection_options.h"
 #include "app/cli/srt_grant_issuer.h"
+#include "app/cli/time_options.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
@@ -44,6 +44,10 @@ Result<RightsWindow> build_window(const NetworkConfig& config, const GrantOption
     return tl::unexpected(parsed.error());
   if (start_time >= *expiry)
     return make_error("--not-before {} is not before the grant's expiry; pass a later --expires", *options.not_before);
+  if (start_time > kLatestEncodedTime) {
+    return make_error("--not-before {} is after {}, the latest start in a certificate; use --import, or `amend`",
+                      *options.not_before, format_record_time(kLatestEncodedTime));
+  }
   const bool allows_replay = !options.venue && !options.excludes_replay && !options.is_for_srt;
   const bool is_start_implicit = !start_time && allows_replay;
   return RightsWindow{*feeds, is_start_implicit ? now : start_time.value_or(WallTime{}), *expiry, allows_replay,
@@ -101,7 +105,7 @@ CLI::Option* add_grant_options(CLI::App& command, CLI::App& source, GrantOptions
   name->needs(add_option("--output", options.output_path, "The profile, or the file of URLs, to create"));
   CLI::Option* feeds =
       add_option("--feeds", options.feeds, "Comma-separated feed names; * matches any text")->delimiter(',');
-  add_option("--expires", options.expiry, "Such as 2030-07-20T18:00:00Z (default: in 365 days)");
+  add_option("--expires", options.expiry, "Such as 2030-07-20T18:00:00Z or now+12h (default: in 365 days)");
   add_option("--not-before", options.not_before,
              "The start of the rights, live and recorded: such as 2030-06-11T18:00:00Z, or now "
              "(default: live at once, and no earlier recording; 0 includes all)");

@@ -12,6 +12,7 @@
 #include "app/cli/grant_issuer.h"
 #include "app/cli/operator_output.h"
 #include "app/cli/srt_grant_issuer.h"
+#include "app/cli/time_options.h"
 #include "core/security/certificate.h"
 #include "core/security/revocation_list.h"
 #include "operations/admin/certificate_states.h"

@@ -1,20 +1,10 @@
 #include "app/cli/grant_issuer.h"
 
-#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 namespace feedrelay {
-
-Result<WallTime> parse_expiry(const std::string& text, WallTime now) {
-  absl::Time expiry;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &expiry, nullptr))
-    return make_error("--expires \"{}\" is invalid; expected a time such as 2030-07-20T18:00:00Z", text);
-  if (expiry <= absl::FromChrono(now) || expiry > absl::FromChrono(now + kMaxGrantLifetime))
-    return make_error("--expires {} is not within the next {} years", text, kMaxGrantLifetime.count());
-  return absl::ToChronoTime(expiry);
-}
 
 Result<Profile> collect_contacts(const NetworkConfig& config, const std::string& region,
                                  const std::optional<std::string>& venue) {

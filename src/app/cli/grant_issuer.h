@@ -11,10 +11,6 @@
 namespace feedrelay {
 
 inline constexpr std::chrono::days kDefaultGrantLifetime{365};
-inline constexpr std::chrono::years kMaxGrantLifetime{100};
-
-// Of --expires, which has to be in the future.
-Result<WallTime> parse_expiry(const std::string& text, WallTime now);
 
 // Returns a profile without credentials, for `venue` if it is set and otherwise for `region`.
 Result<Profile> collect_contacts(const NetworkConfig& config, const std::string& region,

@@ -10,7 +10,7 @@
 #include "app/cli/command.h"
 #include "app/cli/operator_output.h"
 #include "app/cli/option_checks.h"
-#include "app/cli/selection_options.h"
+#include "app/cli/time_options.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/revocation_file.h"

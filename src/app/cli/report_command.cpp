@@ -7,7 +7,7 @@
 
 #include "app/cli/admin_client.h"
 #include "app/cli/command.h"
-#include "app/cli/selection_options.h"
+#include "app/cli/time_options.h"
 #include "operations/admin/config_file.h"
 #include "operations/monitoring/admin_server.h"
 #include "operations/monitoring/delivery_report.h"
@@ -41,8 +41,8 @@ Result<RecordQuery> parse_query(const ReportArguments& arguments, WallTime now) 
   }
   std::optional<WallTime> from;
   std::optional<WallTime> to;
-  const Result<> parsed = parse_time("--from", arguments.from, now, from).and_then([&] {
-    return parse_time("--to", arguments.to, now, to);
+  const Result<> parsed = parse_time_bound("--from", arguments.from, now, from).and_then([&] {
+    return parse_time_bound("--to", arguments.to, now, to);
   });
   if (!parsed) return tl::unexpected(parsed.error());
   const RecordQuery query{from.value_or(WallTime{}), to.value_or(RecordQuery{}.to), arguments.client.value_or(""),

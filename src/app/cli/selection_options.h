@@ -26,9 +26,6 @@ struct SelectionArguments {
   bool has_bound() const { return from || to || epoch || first_sequence || last_sequence; }
 };
 
-// Sets `time` from the value of `option`, if it was given.
-Result<> parse_time(const char* option, const std::optional<std::string>& text, WallTime now,
-                    std::optional<WallTime>& time);
 void add_selection_options(CLI::App& command, SelectionArguments& arguments);
 Result<Selection> parse_selection(const std::string& feed, const SelectionArguments& arguments, WallTime now);
 std::string format_epoch_table(const std::vector<RecordedEpoch>& epochs);

@@ -1,6 +1,4 @@
 // feedrelay token: issues a join token for edges.
-#include <absl/time/time.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <limits>
@@ -8,6 +6,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/option_checks.h"
+#include "app/cli/time_options.h"
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
@@ -29,19 +28,13 @@ struct TokenOptions {
 };
 
 // In Unix seconds, rounded up.
-Result<uint32_t> parse_expiry(const std::string& text, absl::Time now) {
-  absl::Time expiry;
-  if (absl::Duration lifetime; text.starts_with("now+") && absl::ParseDuration(text.substr(4), &lifetime)) {
-    expiry = now + lifetime;
-  } else if (!absl::ParseTime(absl::RFC3339_full, text, &expiry, nullptr)) {
-    return make_error("--expires {} is invalid; expected a time such as 2030-07-20T18:00:00Z or now+12h",
-                      quote_text(text));
-  }
-  if (expiry <= now) return make_error("--expires {} is in the past", text);
-  const int64_t seconds = absl::ToUnixSeconds(expiry + absl::Seconds(1) - absl::Nanoseconds(1));
-  if (seconds > std::numeric_limits<uint32_t>::max())
-    return make_error("--expires {} is not before the year 2106", text);
-  return static_cast<uint32_t>(seconds);
+Result<uint32_t> parse_token_expiry(const std::string& text, WallTime now) {
+  return parse_expiry(text, now).and_then([&](WallTime expiry) -> Result<uint32_t> {
+    const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(expiry.time_since_epoch()).count();
+    if (seconds > std::numeric_limits<uint32_t>::max())
+      return make_error("--expires {} is not before the year 2106", text);
+    return static_cast<uint32_t>(seconds);
+  });
 }
 
 // `revoke` selects all certificates of a name, so a token must not share one with a node or a client.
@@ -61,7 +54,7 @@ Result<TokenFile> issue_token_file(const TokenOptions& options) {
     return make_error("no gateway has region {} (names are case-sensitive)", quote_text(options.region));
   std::ranges::copy_if(config->revocations, std::back_inserter(file.revocations), &Revocation::concerns_node);
   const WallTime now = std::chrono::system_clock::now();
-  const Result<uint32_t> expiry = parse_expiry(options.expiry, absl::FromChrono(now));
+  const Result<uint32_t> expiry = parse_token_expiry(options.expiry, now);
   if (!expiry) return tl::unexpected(expiry.error());
   JoinTerms terms{.name = options.name.value_or(("join-" + options.region).substr(0, kMaxTokenNameBytes)),
                   .region = options.region,

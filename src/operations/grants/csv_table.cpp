@@ -117,6 +117,11 @@ Result<CsvTable> read_rows(RowReader reader, CsvRow header, bool has_final_newli
       return make_error("line {}: the file ends after {} of {} cells, so it may be truncated", row->line_number,
                         row->cells.size(), column_count);
     }
+    // An omitted cell may be any of them, and an empty one grants the default.
+    if (row->cells.size() < column_count) {
+      return make_error("line {}: the row has {} cells, and the header {}; keep the delimiters of empty cells",
+                        row->line_number, row->cells.size(), column_count);
+    }
     row->cells.resize(column_count);
     if (row->cells != table.header.cells) table.rows.push_back(std::move(*row));
   }

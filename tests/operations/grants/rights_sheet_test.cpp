@@ -43,7 +43,7 @@ TEST(RightsSheetTest, EachWayOfSavingGivesTheSameRights) {
 
 TEST(RightsSheetTest, TheRowsOfAHolderAreItsWindowsAndShareItsCells) {
   const RightsSheet sheet =
-      parse_rights_sheet("name,region,feeds,no_replay,max subscriptions\ntv,eu,a,TRUE,\nradio,us,b\ntv,,c,,2\n", {})
+      parse_rights_sheet("name,region,feeds,no_replay,max subscriptions\ntv,eu,a,TRUE,\nradio,us,b,,\ntv,,c,,2\n", {})
           .value();
   const SheetHolder& holder = sheet.holders.at(0);
   EXPECT_EQ(holder.max_subscriptions, 2U);
@@ -64,6 +64,7 @@ TEST(RightsSheetTest, EachFaultIsNamedWithItsLine) {
            {"radio,eu,a,b,1\n", "line 4: the row has 5 cells"},
            {"radio,eu,a,\"1,000\"\n", "line 4: priority \"1,000\""},
            {"radio,eu,\"a\n", "line 4: a quotation mark opens"},
+           {"radio,eu,a\n", "line 4: the row has 3 cells, and the header 4"},
            {"radio,eu,a", "line 4: the file ends after 3 of 4 cells"},
            {"a,eu,a,x\nb,eu,a,y\n", "line 5: priority \"y\""},
        }) {
