@@ -21,6 +21,8 @@ constexpr double kCongestionRateFraction = 0.8;
 // The limit's logarithm grows by these per second, and per second squared.
 constexpr double kGrowth = 0.05;
 constexpr double kAcceleration = 0.01;
+// Replaces kGrowth until the backlog has met a bottleneck, as in TCP's slow start.
+constexpr double kStartGrowth = 1.4;
 constexpr Duration kMaxGrowthTime = 1min;
 // The limit grows only while the channels send this fraction of it.
 constexpr double kUsedFraction = 0.6;
@@ -32,9 +34,9 @@ constexpr Duration kMaxRecentSaveLag = 4500ms;
 // A live path that stays late for this long, while the channels meet no congestion, has another cause.
 constexpr Duration kMaxPause = 15s;
 
-DataRate grow_rate(DataRate rate, Duration time) {
+DataRate grow_rate(DataRate rate, Duration time, double growth) {
   const double seconds = to_seconds(std::clamp(time, Duration{}, kMaxGrowthTime));
-  return std::min(rate * std::exp((kGrowth + kAcceleration * seconds) * seconds), kUnlimitedRate);
+  return std::min(rate * std::exp((growth + kAcceleration * seconds) * seconds), kUnlimitedRate);
 }
 
 DataRate get_pause_rate(DataRate input_rate) { return std::max(input_rate * kPauseRateFraction, kMinPauseRate); }
@@ -51,17 +53,24 @@ void BacklogLimiter::update(Instant now, const Sample& sample) {
   late_start_time_.reset();
   is_paused_ = limits_recent_packets_ = false;
   if (sample.has_backlog && is_awaiting_live_path(now)) {
+    pause_time_ = now;
     rate_limit_ = get_pause_rate(sample.input_rate);
     return;
   }
   if (!sample.has_backlog || !sample.live_lag) {
     base_rate_ = kUnlimitedRate;
+    has_met_bottleneck_ = false;
   } else if (sample.congestion_time > previous_time) {
-    set_base_rate(std::min(sample.send_rate * kCongestionRateFraction, grow_rate(base_rate_, growth_time_)), sample);
+    set_base_rate(std::min(sample.send_rate * kCongestionRateFraction, get_grown_rate()), sample);
+    has_met_bottleneck_ = true;
   } else if (sample.send_rate > rate_limit_ * kUsedFraction) {
     growth_time_ += now - previous_time;
   }
-  rate_limit_ = grow_rate(base_rate_, growth_time_);
+  rate_limit_ = get_grown_rate();
+}
+
+DataRate BacklogLimiter::get_grown_rate() const {
+  return grow_rate(base_rate_, growth_time_, has_met_bottleneck_ ? kGrowth : kStartGrowth);
 }
 
 // A lag shows only once the live path has been back for longer than kMaxLiveLag.
@@ -73,10 +82,13 @@ bool BacklogLimiter::is_awaiting_live_path(Instant now) const {
 void BacklogLimiter::pause_backlog(Instant now, const Sample& sample) {
   if (!late_start_time_) {
     late_start_time_ = now;
+    // The backlog is the cause only if it has run beside a timely live path. After a cut, the catch-up is.
+    has_met_bottleneck_ |= now - pause_time_ - kMaxLiveLag > sample.live_lag;
     set_base_rate(std::min(sample.send_rate, rate_limit_) * kLateRateFraction, sample);
   }
+  pause_time_ = now;
   const Duration excess = now - std::max(*late_start_time_, sample.congestion_time) - kMaxPause;
-  rate_limit_ = grow_rate(get_pause_rate(sample.input_rate), excess);
+  rate_limit_ = grow_rate(get_pause_rate(sample.input_rate), excess, kGrowth);
   is_paused_ = excess < 0s;
   const bool is_spool_too_slow =
       sample.recent_save_lag > kMaxRecentSaveLag && now - sample.congestion_time < kMaxRecentSaveLag;

@@ -38,6 +38,7 @@ class BacklogLimiter {
 
  private:
   bool is_awaiting_live_path(Instant now) const;
+  DataRate get_grown_rate() const;
   void pause_backlog(Instant now, const Sample& sample);
   void set_base_rate(DataRate rate, const Sample& sample);
 
@@ -50,6 +51,8 @@ class BacklogLimiter {
   DataRate base_rate_ = kUnlimitedRate;     // The limit grows from it.
   Duration growth_time_{};                  // For how long it has.
   std::optional<Instant> late_start_time_;  // Set while the live path is late.
+  Instant pause_time_ = kLongAgo;           // When the backlog last waited for the live path.
+  bool has_met_bottleneck_ = false;         // This backlog has met congestion, or has made the live path late.
   bool is_paused_ = false;
   bool limits_recent_packets_ = false;
   bool is_live_path_saving_ = false;

@@ -236,6 +236,29 @@ TEST(Saving, APowerLossJustAfterACutKeepsTheInput) {
   }
 }
 
+// A cut ends, and the live path is late for a second from `late_time` on. Returns the factor by which the backlog's limit
+// grows in the two seconds after that.
+double measure_limit_growth(Duration late_time) {
+  BacklogLimiter::Sample sample{.has_archives = true, .live_lag = 200ms, .input_rate = DataRate::from_mbps(1)};
+  BacklogLimiter limiter;
+  limiter.update(Instant{1h} - 10s, sample);
+  limiter.update(Instant{1h} - 250ms, {.has_backlog = true, .input_rate = sample.input_rate});
+  sample.has_backlog = true;
+  DataRate resumed_limit;
+  for (Duration time{}; time <= late_time + 3s; time += 250ms) {
+    sample.live_lag = late_time <= time && time < late_time + 1s ? 900ms : 200ms;
+    sample.send_rate = std::min(limiter.get_rate_limit(), sample.input_rate * 20);
+    limiter.update(Instant{1h} + time, sample);
+    if (time == late_time + 1s) resumed_limit = limiter.get_rate_limit();
+  }
+  return limiter.get_rate_limit().to_mbps() / resumed_limit.to_mbps();
+}
+
+TEST(Saving, ABacklogGrowsSlowlyOnlyAfterALagThatItMayHaveCaused) {
+  EXPECT_GT(measure_limit_growth(500ms), 10);
+  EXPECT_LT(measure_limit_growth(5s), 1.5);
+}
+
 // An open bug: for 15 s, the limiter assumes that the backlog has made the live path late.
 TEST(Saving, ABacklogResumesWithinFiveSecondsBesideALivePathThatStaysLate) {
   const BacklogLimiter::Sample sample{
