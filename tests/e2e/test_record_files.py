@@ -214,6 +214,46 @@ def test_gateways_that_restart_while_no_archive_runs_lose_no_record_silently(
         assert report["clients"][0]["released_bytes"] == brief.output_path.stat().st_size
 
 
+def test_gateways_whose_spools_are_restored_from_a_snapshot_fail_the_report(network, live_feed, tmp_path):
+    network.start_nodes()
+    live_feed.start()
+    wait_for_complete_time(network)
+    directories = list(network.directory.glob("keys/gateway-*.delivery"))
+    assert len(directories) == 2
+    for directory in directories:
+        shutil.copytree(directory, tmp_path / directory.name)
+    time.sleep(10)  # Exceeds the time by which a running gateway's spool may lag.
+    wait_for_complete_time(network)
+    archives = [name for name, node in network.get_nodes().items() if node["role"] == "archive"]
+    for name in archives:
+        network.stop_process(name, signal.SIGKILL)
+    Subscription(network, "brief").start_subscriber().wait_for_packets(1)
+    network.stop_process("brief")
+    names = [name for name in network.get_nodes() if name not in archives]
+    for name in names:
+        network.stop_process(name, signal.SIGKILL)
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / directory.name, directory)
+    network.start_nodes(*names, *archives)
+    for name in archives:
+        wait_for_file_copy(network, name)
+    report = read_report(network, "--client", "brief", expected_status=1)
+    assert "records_lost" in {event["event"] for event in report["events"]}
+
+
+def test_the_report_has_every_byte_of_a_feed_that_is_removed_on_air(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(250)
+    network.edit_config('name = "feed-0"', 'name = "feed-9"')
+    for name in network.get_nodes():
+        network.processes[name].send_signal(signal.SIGHUP)
+    assert live_feed.wait_for_refusal() == "unknown_feed"
+    [totals] = read_report(network)["clients"]
+    assert totals["released_bytes"] == live_feed.output_path.stat().st_size
+
+
 def test_the_totals_of_a_past_period_are_final_while_its_subscription_runs(network, live_feed):
     network.start_nodes()
     live_feed.start()

@@ -47,7 +47,8 @@ void add_selection_options(CLI::App& command, SelectionArguments& arguments) {
 Result<Selection> parse_selection(const std::string& feed, const SelectionArguments& arguments, WallTime now) {
   Selection selection{feed};
   for (const Result<>& parsed :
-       {parse_time_bound("--from", arguments.from, now, selection.from), parse_time_bound("--to", arguments.to, now, selection.to),
+       {parse_time_bound("--from", arguments.from, now, selection.from),
+        parse_time_bound("--to", arguments.to, now, selection.to),
         parse_number("--epoch", arguments.epoch, std::numeric_limits<uint64_t>::max(), selection.epoch),
         parse_number("--first-sequence", arguments.first_sequence, kEndOfSequences - 1, selection.first_sequence),
         parse_number("--last-sequence", arguments.last_sequence, kEndOfSequences - 1, selection.last_sequence)}) {

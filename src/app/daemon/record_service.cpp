@@ -216,7 +216,7 @@ void RecordService::restore_spool(RecordSpool& spool) {
   const RecordSpool::Contents contents = spool.load_records(start_time_);
   if (contents.error) spdlog::error("the spool of delivery records is incomplete: {}", contents.error->message);
   const std::lock_guard lock(mutex_);
-  keeper_.get_archive_contact().restore_records(contents.records, contents.retention_start, read_wall_clock());
+  keeper_.restore_spool(contents.records, contents.retention_start, start_time_);
 }
 
 void RecordService::run_spool_writer(const std::stop_token& stop, RecordSpool& spool) {

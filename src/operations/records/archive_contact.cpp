@@ -56,13 +56,13 @@ void ArchiveContact::review(const ClockReading& time, const NetworkConfig& confi
 // are not: restored after the ledgers have expired their successors, they would be taken for the current state.
 std::vector<Record> ArchiveContact::take_unarchived_records() {
   std::vector<Record> records;
-  ledger_.visit_changes(has_backlog_ ? saved_change_ : taken_change_, Ledger::kNoSource,
-                        [&](uint64_t /*change*/, const Record& record) {
-                          if (record.region == region_ &&
-                              (has_backlog_ || !record.is_event() || record.event == EventKind::kRegionActive))
-                            records.push_back(record);
-                          return true;
-                        });
+  ledger_.visit_changes(
+      has_backlog_ ? saved_change_ : taken_change_, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
+        const bool is_always_spooled =
+            !record.is_event() || record.event == EventKind::kRegionActive || record.event == EventKind::kSpoolResumed;
+        if (record.region == region_ && (has_backlog_ || is_always_spooled)) records.push_back(record);
+        return true;
+      });
   taken_change_ = ledger_.get_last_change();
   if (has_backlog_) saved_change_ = taken_change_;
   return records;

@@ -53,7 +53,8 @@ std::string_view get_event_name(EventKind kind) {
                               "recording_witnessed",
                               "shared_loss",
                               "recording_interrupted",
-                              "records_retained"};
+                              "records_retained",
+                              "spool_resumed"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -79,6 +80,7 @@ std::string describe_event(const Event& event) {
                                 "",
                                 "",
                                 "most links between {0} and its subscribers lose packets, at an unknown end",
+                                "",
                                 "",
                                 ""};
   return fmt::format(fmt::runtime(kFormats.at(static_cast<size_t>(event.kind))), event.subject, event.observer);
@@ -137,17 +139,26 @@ void EventIndex::add_witnessed_loss(const Record& record) {
 
 // The parts of each interruption that neither a leader's activity nor its record of retention covers.
 void EventIndex::add_unverified_interruptions(std::span<const Record> records) {
-  std::map<std::string, std::vector<Event>> covered_periods;  // By region.
+  std::map<std::string, std::vector<Event>> active_periods;  // By region.
+  std::vector<const Record*> retentions;
+  // The end of an open record is that of its last checkpoint.
+  const auto to_period = [](const Record& record) {
+    return Event{.start = record.start, .end = record.get_end() + kRegionCheckpointInterval};
+  };
   for (const Record& record : records) {
-    if (record.event != EventKind::kRegionActive && record.event != EventKind::kRecordsRetained) continue;
-    // The end of an open record is that of its last checkpoint.
-    covered_periods[record.subject].push_back(
-        {.start = record.start, .end = record.get_end() + kRegionCheckpointInterval});
+    if (record.event == EventKind::kRegionActive) active_periods[record.subject].push_back(to_period(record));
+    if (record.event == EventKind::kRecordsRetained) retentions.push_back(&record);
   }
-  for (auto& [region, periods] : covered_periods) periods = join_events(std::move(periods));
+  for (auto& [region, periods] : active_periods) periods = join_events(std::move(periods));
   for (const Record& record : records) {
     if (record.event != EventKind::kRecordingInterrupted) continue;
-    const std::vector<Event>& periods = covered_periods[record.subject];
+    std::vector<Event> periods = active_periods[record.subject];
+    for (const Record* retention : retentions) {
+      // Gateways that did not know the activity before the interruption had incomplete spools.
+      if (retention->subject == record.subject && retention->get_origin() + kMaxSpoolLag >= record.get_origin())
+        periods.push_back(to_period(*retention));
+    }
+    periods = join_events(std::move(periods));
     auto period = std::ranges::upper_bound(periods, record.start, {}, &Event::end);
     for (WallTime start = record.start; start < record.get_end(); start = (period++)->end) {
       const WallTime end = period != periods.end() ? std::min(period->start, record.get_end()) : record.get_end();

@@ -295,8 +295,15 @@ void EventRecorder::record_activity(const ClockReading& time, const NetworkConfi
     activity_record_ = writer_.create_event(EventKind::kRegionActive, region_, time.wall_time);
     activity_record_->silence = config.delay;
   }
-  activity_record_->set_gateway_count(static_cast<uint64_t>(std::ranges::count_if(
-      config.nodes, [&](const NodeConfig& node) { return node.role == Role::kGateway && node.region == region_; })));
+  uint64_t gateway_count = 0;
+  uint64_t running_count = 0;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kGateway || node.region != region_) continue;
+    ++gateway_count;
+    if (node.name == name_ || get_run_start_time(time.now, node.name) != kNever) ++running_count;
+  }
+  activity_record_->set_gateway_count(gateway_count);
+  activity_record_->set_running_gateway_count(running_count);
   writer_.extend_event(*activity_record_, time.wall_time, false, kRegionCheckpointInterval);
 }
 

@@ -40,6 +40,7 @@ class EventRecorder {
   void review(const ClockReading& time, const NetworkConfig& config, std::span<const LinkStatus> links, bool is_leader);
 
   bool is_feed_recorded(const std::string& feed, WallTime now) const { return feeds_.is_recorded(feed, now); }
+  bool is_feed_removed(const std::string& feed) const { return feeds_.is_removed(feed); }
   bool is_reachable(Instant now, const std::string& node) const;
   // kNever unless `node` has been heard within the timeout.
   Instant get_run_start_time(Instant now, const std::string& node) const {

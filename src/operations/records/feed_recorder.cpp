@@ -107,6 +107,11 @@ bool FeedRecorder::is_recorded(const std::string& feed, WallTime now) const {
   return now - std::max({history.on_air_end, history.off_air_end, history.failure_end}) < 2 * kMaxCheckpointInterval;
 }
 
+bool FeedRecorder::is_removed(const std::string& feed) const {
+  const auto found = histories_.find(feed);
+  return found != histories_.end() && found->second.is_removed();
+}
+
 void FeedRecorder::note_record(const Record& record) {
   if (record.event == EventKind::kPublisherHeard) return roster_.note_record(record);
   WallTime History::*field = record.is_feed_event() ? &History::failure_end : nullptr;

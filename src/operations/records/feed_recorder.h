@@ -35,6 +35,7 @@ class FeedRecorder {
   void review_config(const ClockReading& time, const NetworkConfig& config);
   // True if some region's leader records `feed`, and no gateway has removed it.
   bool is_recorded(const std::string& feed, WallTime now) const;
+  bool is_removed(const std::string& feed) const;
   // The leader calls it several times a second. Returns the conditions of its region's feeds. This gateway has been
   // listening since `listen_time`. A venue is unreachable after `venue_timeout`.
   std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config,

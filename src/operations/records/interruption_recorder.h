@@ -46,16 +46,20 @@ class RetentionRecorder {
 
   RetentionRecorder(Ledger& ledger, std::string region) : ledger_(ledger), region_(std::move(region)) {}
 
+  // Call it at the start of `gateway`, which is this one, after it has restored its spool.
+  void record_spool_end(const std::string& gateway, WallTime spool_end, WallTime now);
   // Only the leader calls it, before it records its activity up to `now`.
   void review(WallTime now, const NetworkConfig& config, bool is_new_leader, const ContinuityFunction& get_continuity);
 
  private:
+  bool has_spool_gap(const std::string& gateway, WallTime time) const;
   bool is_retained(WallTime now, const Record& interruption, const NetworkConfig& config,
                    const ContinuityFunction& get_continuity) const;
 
   Ledger& ledger_;
   std::string region_;
-  std::map<RecordKey, Record> interruptions_;  // That are not known to be retained.
+  std::map<RecordKey, Record> interruptions_;      // That are not known to be retained.
+  std::map<RecordKey, Record> spool_resumptions_;  // They outlast the ledger's while an interruption does.
   uint64_t applied_change_ = 0;
 };
 

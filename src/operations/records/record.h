@@ -19,6 +19,9 @@ inline constexpr Duration kMaxRecordDuration = 7 * 24h;
 inline constexpr Duration kMaxCheckpointInterval = 60s;
 // The same for a record of EventKind::kRegionActive.
 inline constexpr Duration kRegionCheckpointInterval = 2s;
+// A running gateway's spool ends at most this long before its region's activity. That includes the time for which the
+// leader counts a gateway as running after its crash.
+inline constexpr Duration kMaxSpoolLag = 7s;
 
 // The values are stored.
 enum class EventKind : uint8_t {
@@ -53,6 +56,7 @@ enum class EventKind : uint8_t {
   // Evidence about a region.
   kRecordingInterrupted,  // An archive has had none of its activity after that of the leader `node`.
   kRecordsRetained,       // Its gateways have lost no record of this time.
+  kSpoolResumed,          // The moment at which its gateway `node` started, with a spool that ended at the origin.
 };
 
 constexpr bool is_evidence_kind(EventKind kind) {
@@ -120,13 +124,21 @@ struct Record {
   // Of an EventKind::kRegionActive or kRecordingInterrupted: the region's gateways, as known to the leader `node`.
   uint64_t get_gateway_count() const { return released_packets; }
   void set_gateway_count(uint64_t count) { released_packets = count; }
+  // Likewise: those that the leader heard, itself included. Zero if that was not recorded.
+  uint64_t get_running_gateway_count() const { return gap_packets; }
+  void set_running_gateway_count(uint64_t count) { gap_packets = count; }
+  // From EventKind::kRecordingInterrupted on: the start of the whole period, of which the record is a part.
+  WallTime get_origin() const {
+    return WallTime{std::chrono::milliseconds(std::min<uint64_t>(released_bytes, kNever.time_since_epoch() / 1ms))};
+  }
+  void set_origin(WallTime time) { released_bytes = static_cast<uint64_t>(time.time_since_epoch() / 1ms); }
   bool is_event() const { return event != EventKind::kNone; }
   bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
   bool is_evidence() const { return is_evidence_kind(event); }
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kRecordsRetained &&
+    return status <= RecordStatus::kFinal && event <= EventKind::kSpoolResumed &&
            state <= DeliveryState::kDisconnected && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&

@@ -49,8 +49,10 @@ RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const N
       resume_time_(now) {
   set_config(std::move(config));
   replicator_.set_staleness({.of_own_region = true});
-  subscriptions_.set_feed_check(
-      [this](const std::string& feed, WallTime time) { return events_.is_feed_recorded(feed, time); });
+  subscriptions_.set_feed_lookup([this](const std::string& feed, WallTime time) {
+    if (events_.is_feed_recorded(feed, time)) return FeedPresence::kPresent;
+    return events_.is_feed_removed(feed) ? FeedPresence::kRemoved : FeedPresence::kUnknown;
+  });
 }
 
 void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
@@ -75,6 +77,13 @@ void RecordKeeper::set_config(std::shared_ptr<const NetworkConfig> config) {
   for (const NodeConfig* gateway : gateways_.at(self_.region)) gateway_names.push_back(gateway->name);
   if (std::exchange(gateway_names_, gateway_names) != gateway_names) gateway_list_time_ = review_time_;
   is_large_region_ = edge_count * gateways_.at(self_.region).size() >= kMinLargeRegionLinkCount;
+}
+
+void RecordKeeper::restore_spool(const std::vector<Record>& records, WallTime retention_start, WallTime now) {
+  archive_contact_.restore_records(records, retention_start, now);
+  WallTime spool_end = retention_start;
+  for (const Record& record : records) spool_end = std::max(spool_end, record.get_end());
+  if (spool_end < now) retentions_.record_spool_end(self_.name, spool_end, now);
 }
 
 void RecordKeeper::receive_message(const ClockReading& time, const std::string& peer, Bytes message) {

@@ -43,6 +43,8 @@ class RecordKeeper {
   Ledger& get_ledger() { return ledger_; }
   ArchiveContact& get_archive_contact() { return archive_contact_; }
   InterruptionRecorder& get_interruption_recorder() { return interruptions_; }
+  // At a gateway's start. The arguments are those of ArchiveContact::restore_records.
+  void restore_spool(const std::vector<Record>& records, WallTime retention_start, WallTime now);
   // Set it while an archive reads its files into the ledger.
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
   // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.

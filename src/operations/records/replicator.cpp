@@ -74,7 +74,8 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
   if (std::exchange(cursor.ledger_id, reply.ledger_id) != reply.ledger_id) cursor.change = 0;
   cursor.reply_time = now;
   for (const Record& record : reply.records) {
-    if (ledger_.merge(record, reply.ledger_id) || record.status != RecordStatus::kSilent) continue;
+    const bool is_unreported = record.status == RecordStatus::kSilent || record.status == RecordStatus::kAbandoned;
+    if (ledger_.merge(record, reply.ledger_id) || !is_unreported || record.is_event()) continue;
     // This node may have heard the subscriber later than the peer has.
     const Record* own = ledger_.find_record(record.get_key());
     if (own != nullptr && own->supersedes(record)) ledger_.publish(record.get_key());

@@ -62,14 +62,35 @@ void SubscriptionRecorder::receive_batch(const ClockReading& time, const Network
     if (forwarded.message.empty()) rejected_clients_.emplace(forwarded.client, edge, forwarded.peer);
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
-    if (is_valid_report(*report) && has_feed(time, config, report->feed))
+    if (!is_valid_report(*report)) continue;
+    const FeedPresence presence = find_feed(time, config, report->feed);
+    if (presence == FeedPresence::kPresent) {
       record_report(time, config.delay, edge, forwarded, *report, publishes_all);
+    } else if (presence == FeedPresence::kRemoved) {
+      record_last_releases(time, config.delay, edge, forwarded, *report, publishes_all);
+    }
   }
 }
 
-bool SubscriptionRecorder::has_feed(const ClockReading& time, const NetworkConfig& config,
-                                    const std::string& feed) const {
-  return config.find_feed(feed) != nullptr || (is_feed_recorded_ && is_feed_recorded_(feed, time.wall_time));
+FeedPresence SubscriptionRecorder::find_feed(const ClockReading& time, const NetworkConfig& config,
+                                             const std::string& feed) const {
+  if (config.find_feed(feed) != nullptr) return FeedPresence::kPresent;
+  return find_recorded_feed_ ? find_recorded_feed_(feed, time.wall_time) : FeedPresence::kUnknown;
+}
+
+// The subscriber of a removed feed still releases what it holds. The spans after that are no gap, and end its records.
+void SubscriptionRecorder::record_last_releases(const ClockReading& time, Duration delay, const std::string& edge,
+                                                const ForwardedReport& forwarded, DeliveryReport report,
+                                                bool publishes_all) {
+  const auto has_releases = [](const DeliverySpan& span) {
+    return span.state == DeliveryState::kDelivering || span.released_packets > 0;
+  };
+  const bool has_ended = !has_releases(report.spans.back());
+  while (!report.spans.empty() && !has_releases(report.spans.back())) report.spans.pop_back();
+  if (!report.spans.empty()) record_report(time, delay, edge, forwarded, report, publishes_all);
+  const std::shared_ptr<const Record> record = ledger_.share_current_record({forwarded.client, report.subscription_id});
+  if (has_ended && record != nullptr && record->subject == report.feed)
+    ledger_.merge(change_status(*record, RecordStatus::kAbandoned));
 }
 
 bool SubscriptionRecorder::is_checkpoint_due(Instant now, const Subscription& subscription) const {
@@ -327,9 +348,8 @@ void SubscriptionRecorder::review_overdue(const ClockReading& time, const Networ
   const Record& record = *subscription.record;
   if (record.status != RecordStatus::kOpen) return;
   if (time.now - std::max(subscription.heard_time, listen_time_) > kSilenceTimeout) {
-    // The reports of a feed that has left the configuration are ignored.
-    ledger_.merge(change_status(
-        record, has_feed(time, config, record.subject) ? RecordStatus::kSilent : RecordStatus::kAbandoned));
+    const bool is_owed = find_feed(time, config, record.subject) == FeedPresence::kPresent;
+    ledger_.merge(change_status(record, is_owed ? RecordStatus::kSilent : RecordStatus::kAbandoned));
   } else if (!subscription.edge.empty()) {
     send_(subscription.edge, encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0}));
   }

@@ -19,8 +19,10 @@ namespace feedrelay {
 // Applies its amendment to `identity`, and returns true if a signed revocation or suspension applies to it.
 using RevocationCheck = std::function<bool(Identity& identity)>;
 
-// Returns true if the network has `feed`, although this gateway may have missed the reload that added it.
-using FeedCheck = std::function<bool(const std::string& feed, WallTime now)>;
+enum class FeedPresence : uint8_t { kUnknown, kPresent, kRemoved };
+
+// What the records show of a feed that the configuration lacks. This gateway may have missed the reload that added it.
+using FeedLookup = std::function<FeedPresence(const std::string& feed, WallTime now)>;
 
 class SubscriptionRecorder {
  public:
@@ -46,7 +48,7 @@ class SubscriptionRecorder {
   // The leader has the subscribers close their spans of delivery that began before `time`.
   void set_split_time(WallTime time) { split_time_ = time; }
   void set_revocation_check(RevocationCheck is_revoked) { is_revoked_ = std::move(is_revoked); }
-  void set_feed_check(FeedCheck is_recorded) { is_feed_recorded_ = std::move(is_recorded); }
+  void set_feed_lookup(FeedLookup find_feed) { find_recorded_feed_ = std::move(find_feed); }
 
  private:
   struct Subscription {
@@ -73,13 +75,15 @@ class SubscriptionRecorder {
   Silence find_silence(WallTime now, const SeriesKey& series, const DeliveryReport& report) const;
   WallTime find_acceptance_time(WallTime report_time, Duration delay, const SeriesKey& series,
                                 const DeliveryReport& report) const;
-  bool has_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
+  FeedPresence find_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   bool is_confirmed(const ClockReading& time, Duration delay, const std::string& edge, const DeliverySpan& span,
                     const Record& record) const;
   void record_report(const ClockReading& time, Duration delay, const std::string& edge,
                      const ForwardedReport& forwarded, const DeliveryReport& report, bool publishes_all);
+  void record_last_releases(const ClockReading& time, Duration delay, const std::string& edge,
+                            const ForwardedReport& forwarded, DeliveryReport report, bool publishes_all);
   void acknowledge_spans(Instant now, const DeliveryReport& report, Subscription& subscription);
   void request_split(const Record& record, const Subscription& subscription) const;
   void apply_changes(Instant now);
@@ -95,7 +99,7 @@ class SubscriptionRecorder {
   std::string region_;
   SendToNode send_;
   RevocationCheck is_revoked_;
-  FeedCheck is_feed_recorded_;
+  FeedLookup find_recorded_feed_;
   absl::flat_hash_map<SeriesKey, Subscription> subscriptions_;
   uint64_t applied_change_ = 0;
   std::set<std::tuple<std::string, std::string, PeerId>>

@@ -236,8 +236,8 @@ TEST(Saving, APowerLossJustAfterACutKeepsTheInput) {
   }
 }
 
-// A cut ends, and the live path is late for a second from `late_time` on. Returns the factor by which the backlog's limit
-// grows in the two seconds after that.
+// A cut ends, and the live path is late for a second from `late_time` on. Returns the factor by which the backlog's
+// limit grows in the two seconds after that.
 double measure_limit_growth(Duration late_time) {
   BacklogLimiter::Sample sample{.has_archives = true, .live_lag = 200ms, .input_rate = DataRate::from_mbps(1)};
   BacklogLimiter limiter;

@@ -265,6 +265,133 @@ TEST_F(RecordCompletenessTest, TheLastLeadersSpoolAloneDoesNotVerifyALongInterru
   EXPECT_FALSE(is_complete());
 }
 
+// The gateways spool twice a second, and restart with their edge, which therefore witnesses nothing.
+class SpoolGapTest : public RecordCompletenessTest {
+ protected:
+  using Spools = std::map<std::string, std::vector<Record>>;
+
+  void run_and_spool(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end;) {
+      run_for(500ms);
+      for (auto& [name, records] : spools_) {
+        if (keepers_.contains(name))
+          std::ranges::copy(get_contact(name).take_unarchived_records(), std::back_inserter(records));
+      }
+    }
+  }
+  void set_isolated(bool is_isolated) {
+    is_cut_ = [=](const std::string& from, const std::string& to) {
+      return is_isolated && from[0] == 'b' && to[0] != 'b';
+    };
+  }
+  void restart_region() {
+    stop_region(20s);
+    start_node("b-edge");
+    for (const auto& [name, records] : spools_) {
+      start_node(name);
+      keepers_.at(name).restore_spool(records, kStart, get_time().wall_time);
+    }
+    run_and_spool(15s);
+  }
+  // Returns the spools as they were 10 s before the region lost the archive.
+  Spools run_without_archive() {
+    run_and_spool(5s);
+    Spools snapshot = spools_;
+    run_and_spool(10s);
+    set_isolated(true);
+    run_and_spool(20s);
+    return snapshot;
+  }
+
+  Spools spools_{{"b-gateway-0", {}}, {"b-gateway-1", {}}};
+};
+
+TEST_F(SpoolGapTest, CurrentSpoolsAreComplete) {
+  run_without_archive();
+  restart_region();
+  set_isolated(false);
+  restart_region();
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SpoolGapTest, SpoolsFromASnapshotAreIncomplete) {
+  spools_ = run_without_archive();
+  set_isolated(false);
+  restart_region();
+  EXPECT_FALSE(is_complete());
+}
+
+TEST_F(SpoolGapTest, SpoolsFromASnapshotAreIncompleteIfTheArchiveReturnsAfterFurtherRestarts) {
+  spools_ = run_without_archive();
+  restart_region();
+  restart_region();
+  set_isolated(false);
+  run_and_spool(15s);
+  EXPECT_LE(find_archive_complete_time(), kStart + 25s);
+}
+
+TEST_F(SpoolGapTest, TheOldSpoolOfAGatewayThatTookOverIsIncomplete) {
+  run_and_spool(5s);
+  const std::vector<Record> snapshot = spools_.at("b-gateway-1");
+  run_and_spool(10s);
+  set_isolated(true);
+  keepers_.erase("b-gateway-0");
+  run_and_spool(20s);
+  spools_.at("b-gateway-1") = snapshot;
+  set_isolated(false);
+  keepers_.erase("b-gateway-1");
+  restart_region();
+  EXPECT_FALSE(is_complete());
+}
+
+TEST_F(SpoolGapTest, GatewaysThatStopOneAfterTheOtherAreCompleteAtAnyInterval) {
+  for (Duration interval = 0s; interval <= 12s; interval += 500ms) {
+    for (const char* first_name : {"b-gateway-0", "b-gateway-1"}) {
+      run_and_spool(3s);
+      keepers_.erase(first_name);
+      run_and_spool(interval);
+      restart_region();
+      ASSERT_TRUE(is_complete()) << first_name << " stopped " << to_seconds(interval) << " s earlier";
+    }
+  }
+}
+
+TEST_F(RecordCompletenessTest, TheLastReleasesOfARemovedFeedCountAndEndItsSubscriptions) {
+  config_ = std::make_shared<const NetworkConfig>(NetworkConfig{.nodes = config_->nodes});
+  for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+  run_for(2s);
+  Subscriber& subscriber = subscribers_[1];
+  start_span(subscriber, DeliveryState::kNetwork);
+  subscriber.closed_spans.back().released_packets = 7;
+  subscriber.is_reporting = subscribers_[0].is_reporting = false;
+  run_for(1s);
+  const DeliverySpan last_span = create_current_span(subscriber);
+  forward_report(subscriber, encode_message(DeliveryReport{
+                                 subscriber.id, "feed", last_span.end, true, {subscriber.closed_spans[0], last_span}}));
+  run_for(10s);
+  EXPECT_TRUE(is_complete());
+  EXPECT_EQ(create_report({.client = "far"})["clients"][0]["released_packets"], 7);
+  EXPECT_THAT(list_causes("far"), IsEmpty());
+}
+
+TEST_F(RecordCompletenessTest, ASubscriptionOfARemovedFeedEndsAtAGatewayThatHeardItLaterThanTheLeader) {
+  // With so many subscriptions, most reports are no checkpoints.
+  for (int index = 0; index < 200; ++index) add_subscriber("site", "b-edge");
+  run_for(3s);
+  for (Subscriber& subscriber : subscribers_) {
+    send_report(subscriber);
+    subscriber.is_reporting = false;
+  }
+  std::erase_if(messages_,
+                [](const Message& message) { return message.sender == "b-edge" && message.receiver == "b-gateway-0"; });
+  run_for(kStep);
+  config_ = std::make_shared<const NetworkConfig>(NetworkConfig{.nodes = config_->nodes});
+  for (auto& [name, keeper] : keepers_) keeper.set_config(config_);
+  run_for(10s);
+  const std::vector<Record> records = keepers_.at("b-gateway-1").get_ledger().select_records({});
+  EXPECT_EQ(find_complete_time(records, {}, get_time().wall_time), get_time().wall_time);
+}
+
 TEST_F(RecordCompletenessTest, AWitnessForgetsAPeriodOnceItIsArchived) {
   run_isolated_subscription(20s);
   is_cut_ = [](auto&, auto&) { return false; };
