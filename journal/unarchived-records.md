@@ -46,6 +46,27 @@ then would fail it for each crash of one host.
 
 **Tests.** `RecordCompletenessTest`, `RecordSpoolTest`, and the cases with one packet of the test above.
 
+## Spools that end early
+
+**Problem.** A spool from a snapshot, or on a disk that had become read-only, still had its `retention-start`. If the region then recorded without an archive and restarted
+with its edges, `report` exited with 0 without those records. The broken invariant: a spool vouched for a time that it had not seen.
+
+**Design.** At its start a gateway records where its spool ends (event 23). The activity has the number of gateways that run. An interruption is retained only if the last
+leader's spool, and as many others as were running, reach to within 7 s of its start. A new leader also judges from its own ledger, which may lack what an archive knows. So
+event 22 has the start that it assumed, and counts for no interruption that began later.
+
+| Rejected | Why |
+|---|---|
+| Every spool has to reach the interruption | Gateways that are stopped one after the other would fail the report for good |
+| A marker of an orderly stop | Most snapshots are taken after one |
+| The spool's end in the heartbeat | A second restart forgets it, and heartbeats are nested in a list, which cannot grow within a protocol version |
+
+**Left.** A spool that ends during the outage, or up to 7 s before it, equals that of a gateway which crashed then. Only the witnesses can contradict it.
+
+**Wrong step.** A record for a new spool too made an archive's first file precede any activity, and a region that died in its first second looked complete.
+
+**Tests.** `SpoolGapTest`, `test_gateways_whose_spools_are_restored_from_a_snapshot_fail_the_report`.
+
 ## Damage exactly where the other archive was down
 
 Nothing readable showed that the damaged bytes had held records which the other copy lacks. Each file's activity records are now repeated in a second file. A copy
