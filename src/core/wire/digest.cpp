@@ -29,15 +29,22 @@ Block compute_digest(Bytes message) {
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
 
-// One message is hashed in each lane of the vector registers. A pass costs the same however many lanes it uses.
+// With AVX-512, one message is hashed in each lane of the vector registers, and a pass costs the same however many
+// lanes it uses.
 constexpr size_t kLaneCount = 16;
 constexpr size_t kMinMessageCount = 7;
+
+// The SHA extensions wait for the previous round's result, which leaves time for a second message. The library's SSE
+// implementation interleaves two on every processor that has them, unlike its wider ones.
+IMB_MGR& get_sha_extension_manager() {
+  thread_local const MultiBufferManager manager = create_multi_buffer_manager(init_mb_mgr_sse);
+  return *manager;
+}
 
 void check_job(const IMB_JOB* job) { FEEDRELAY_CHECK(job == nullptr || job->status == IMB_STATUS_COMPLETED); }
 
 // Takes at most kLaneCount messages.
-void compute_lane_digests(std::span<const Bytes> messages, Block* digests) {
-  IMB_MGR* const manager = &get_multi_buffer_manager();
+void compute_lane_digests(IMB_MGR* manager, std::span<const Bytes> messages, Block* digests) {
   std::array<Sha256Hash, kLaneCount> hashes;
   for (size_t index = 0; index < messages.size(); ++index) {
     // The hardware prefetcher does not follow the lanes.
@@ -64,10 +71,12 @@ void compute_lane_digests(std::span<const Bytes> messages, Block* digests) {
 
 void compute_digests(std::span<const Bytes> messages, Block* digests) {
 #ifdef FEEDRELAY_HAS_IPSEC_MB
-  // The narrower implementations are no faster than OpenSSL with the SHA extensions.
-  while (messages.size() >= kMinMessageCount && get_multi_buffer_manager().used_arch == IMB_ARCH_AVX512) {
+  IMB_MGR& widest = get_multi_buffer_manager();
+  while (messages.size() > 1) {
+    const bool uses_lanes = widest.used_arch == IMB_ARCH_AVX512 && messages.size() >= kMinMessageCount;
+    if (!uses_lanes && (widest.features & IMB_FEATURE_SHANI) == 0) break;
     const size_t count = std::min(messages.size(), kLaneCount);
-    compute_lane_digests(messages.first(count), digests);
+    compute_lane_digests(uses_lanes ? &widest : &get_sha_extension_manager(), messages.first(count), digests);
     messages = messages.subspan(count);
     digests += count;
   }

@@ -9,14 +9,20 @@
 
 namespace feedrelay {
 
-// It holds no job between two calls of its users.
+using MultiBufferManager = std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>;
+
+// `initialize` selects the instruction set.
+inline MultiBufferManager create_multi_buffer_manager(void (*initialize)(IMB_MGR*)) {
+  MultiBufferManager manager(alloc_mb_mgr(0), free_mb_mgr);
+  FEEDRELAY_CHECK(manager != nullptr);
+  initialize(manager.get());
+  return manager;
+}
+
+// For the processor's widest instruction set. It holds no job between two calls of its users.
 inline IMB_MGR& get_multi_buffer_manager() {
-  thread_local const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager = [] {
-    std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> created(alloc_mb_mgr(0), free_mb_mgr);
-    FEEDRELAY_CHECK(created != nullptr);
-    init_mb_mgr_auto(created.get(), nullptr);
-    return created;
-  }();
+  thread_local const MultiBufferManager manager =
+      create_multi_buffer_manager([](IMB_MGR* created) { init_mb_mgr_auto(created, nullptr); });
   return *manager;
 }
 
