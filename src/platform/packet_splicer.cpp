@@ -15,9 +15,10 @@ namespace {
 
 // The smallest page size. Larger pages only make fewer fragments.
 constexpr uintptr_t kPageBytes = 4096;
-// A batch has at most MAX_SKB_FRAGS fragments. Each spliced page is one, and the bytes of one copying call up to two.
+// A batch has at most MAX_SKB_FRAGS fragments. Each spliced page is one, and so are the bytes of each copying call. The
+// calls of a batch fill one buffer of the kernel in turn, so only one of them can reach its end and need another.
 constexpr size_t kMaxFragmentCount = 17;
-constexpr size_t kFragmentsPerCopy = 2;
+constexpr size_t kFragmentsOfFirstCopy = 2;
 // Copying fewer packets costs less than the two additional system calls.
 constexpr size_t kMinSplicedCount = 8;
 
@@ -46,17 +47,26 @@ uintptr_t get_page_number(const uint8_t* address) { return reinterpret_cast<uint
 class SplicedRun {
  public:
   SplicedRun(std::span<const Datagram> segments, size_t max_page_count) {
-    for (size_t page_count = 0; datagram_count < segments.size(); ++datagram_count) {
-      const Datagram& datagram = segments[segments.size() - 1 - datagram_count];
-      if (!datagram.is_in_packet_memory()) return;
-      const uint8_t* begin = datagram.body.data();
-      const uint8_t* end = begin + datagram.get_size();
-      const bool is_adjacent = datagram_count > 0 && end == vectors_[first_index_].iov_base;
-      page_count += (is_adjacent ? get_page_number(end) : get_page_number(end - 1) + 1) - get_page_number(begin);
-      if (page_count > max_page_count) return;
-      if (!is_adjacent) --first_index_;
-      vectors_[first_index_] = make_vector(begin, vectors_[first_index_].iov_len + datagram.get_size());
-      byte_count += datagram.get_size();
+    for (size_t page_count = 0; page_count < max_page_count && !segments.empty();) {
+      if (!segments.back().is_in_packet_memory()) return;
+      const uint8_t* const end = segments.back().tag + kTagBytes;
+      const uintptr_t last_page = get_page_number(end - 1);
+      const uintptr_t first_page = last_page + 1 - (max_page_count - page_count);
+      // Only the empty tag of a packet directly precedes the body of another.
+      const uint8_t* begin = end;
+      size_t count = 0;
+      for (; count < segments.size(); ++count) {
+        const Datagram& datagram = segments[segments.size() - 1 - count];
+        if (datagram.packet == nullptr || datagram.tag != begin - kTagBytes) break;
+        if (get_page_number(datagram.body.data()) < first_page) break;
+        begin = datagram.body.data();
+      }
+      if (count == 0) return;
+      vectors_[--first_index_] = make_vector(begin, static_cast<size_t>(end - begin));
+      page_count += last_page + 1 - get_page_number(begin);
+      byte_count += static_cast<size_t>(end - begin);
+      datagram_count += count;
+      segments = segments.first(segments.size() - count);
     }
   }
 
@@ -104,7 +114,7 @@ bool can_splice_packets() {
 bool splice_segments(int socket_descriptor, msghdr header, std::span<const Datagram> segments) {
   const std::span<const Datagram> trailer = segments.last(segments.back().is_in_packet_memory() ? 0 : 1);
   segments = segments.first(segments.size() - trailer.size());
-  const SplicedRun run(segments, kMaxFragmentCount - kFragmentsPerCopy * (1 + trailer.size()));
+  const SplicedRun run(segments, kMaxFragmentCount - kFragmentsOfFirstCopy - trailer.size());
   if (run.datagram_count < kMinSplicedCount || !can_splice_packets()) return false;
 
   thread_local Pipe pipe;

@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "core/base/error.h"
 
@@ -18,14 +19,18 @@ void CipherContextDeleter::operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHE
 
 #ifdef FEEDRELAY_HAS_IPSEC_MB
 
-// Unlike OpenSSL 3.0, this library uses the vector AES instructions. Expanding the key for each call costs less than
-// loading one of thousands of peers' key schedules from memory.
+// Unlike OpenSSL 3.0, this library uses the vector AES instructions. Expanding the key for each run of calls costs less
+// than loading one of thousands of peers' key schedules from memory.
 void BlockCipher::encrypt_blocks(std::span<Block> blocks) {
   if (blocks.empty()) return;
   IMB_MGR* const manager = &get_multi_buffer_manager();
-  alignas(16) std::array<Block, 11> round_keys;
-  alignas(16) std::array<Block, 11> unused_decryption_keys;
-  IMB_AES_KEYEXP_128(manager, key_.data(), round_keys.data(), unused_decryption_keys.data());
+  thread_local std::optional<Block> previous_key;
+  alignas(16) thread_local std::array<Block, 11> round_keys;
+  if (!previous_key || !is_equal_block(*previous_key, key_.data())) {
+    alignas(16) std::array<Block, 11> unused_decryption_keys;
+    IMB_AES_KEYEXP_128(manager, key_.data(), round_keys.data(), unused_decryption_keys.data());
+    previous_key = key_;
+  }
   // A job takes less than 64 KiB.
   constexpr size_t kMaxBlockCount = 2048;
   for (; !blocks.empty(); blocks = blocks.subspan(std::min(blocks.size(), kMaxBlockCount))) {

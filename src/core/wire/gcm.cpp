@@ -38,13 +38,19 @@ struct GcmFunctions {
   aes_gcm_enc_dec_t decrypt;
 };
 
+struct CachedKey {
+  alignas(64) gcm_key_data expanded_key;  // The library requires this alignment, but its header omits it.
+  std::optional<Block> key;
+};
+
 // Writes or verifies `tag`. OpenSSL's parameter handling would cost more than a short message does.
 bool transform(bool is_sealing, const Block& key, const Nonce& nonce, Bytes associated_data, Bytes input,
                uint8_t* output, Block& tag) {
   static const GcmFunctions functions;
   // A bulk transfer uses one key for many datagrams in a row, and expanding it costs as much as one of them.
-  thread_local std::optional<Block> previous_key;
-  alignas(64) thread_local gcm_key_data expanded_key;  // The library requires this, but its header omits it.
+  // Between nodes, each send alternates between the key of its GMACs, which have no input, and that of its messages.
+  thread_local std::array<CachedKey, 2> cached_keys;
+  auto& [expanded_key, previous_key] = cached_keys[input.empty() ? 1 : 0];
   if (!previous_key || !is_equal_block(*previous_key, key.data())) functions.expand_key(key.data(), &expanded_key);
   previous_key = key;
   gcm_context_data context;

@@ -57,8 +57,11 @@ VerifiedPackets::VerifiedPackets(MediaTagger& tagger, TagList* tag_list, std::sp
   counters.malformed_datagrams += datagrams.size() - packet_count;
   tagger.compute_tags({packets, packet_count}, expected_tags);
 
-  size_t authentic_count = 0;
-  for (size_t index = 0; index < packet_count; ++index) {
+  size_t untagged_count = 0;
+  while (untagged_count < packet_count && is_zero_block(received_tags[untagged_count])) ++untagged_count;
+  size_t authentic_count =
+      tag_list != nullptr && untagged_count > 0 ? tag_list->verify_run({expected_tags, untagged_count}) : 0;
+  for (size_t index = authentic_count; index < packet_count; ++index) {
     if (tag_list != nullptr && is_zero_block(received_tags[index])) {
       if (tag_list->verify_packet(*packets[index], expected_tags[index])) packets[authentic_count++] = packets[index];
     } else if (is_equal_block(expected_tags[index], received_tags[index])) {

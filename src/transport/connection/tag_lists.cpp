@@ -41,8 +41,11 @@ void write_tag_list(std::span<const Block> tags, size_t first_index, uint16_t& n
   frame[0] = kTagListFrameType;
   frame[1] = static_cast<uint8_t>(tag_count);
   uint8_t* next = &frame[kHeaderBytes];
-  for (size_t index = first_index; index < first_index + tag_count; ++index, next += kListedTagBytes)
-    std::memcpy(next, tags[index < tags.size() ? index : index - tags.size()].data(), kListedTagBytes);
+  const size_t unwrapped_count = std::min(tag_count, tags.size() - first_index);
+  for (const auto part : {tags.subspan(first_index, unwrapped_count), tags.first(tag_count - unwrapped_count)}) {
+    // One store each. The excess bytes are overwritten.
+    for (const Block& tag : part) std::memcpy(std::exchange(next, next + kListedTagBytes), tag.data(), sizeof tag);
+  }
   std::fill(next, frame.data() + frame.size(), 0);
   store_integer(&frame[frame.size() - sizeof(next_number)], next_number);
   next_number = get_next_number(next_number, tag_count);
@@ -78,9 +81,13 @@ bool TagList::find_tag(const Block& tag) {
     if (!lists_[newest_index_ ^ 1].find_tag(tag)) return false;
     charge_credit(unlisted_credit_, 1);  // The next list has overtaken it.
   }
-  unlisted_credit_ = std::min(unlisted_credit_ + 1, kMaxCredit);
-  uncovered_credit_ = std::min(uncovered_credit_ + 1, kMaxCredit);
+  earn_credit(1);
   return true;
+}
+
+void TagList::earn_credit(size_t packet_count) {
+  unlisted_credit_ = std::min(unlisted_credit_ + static_cast<int>(packet_count), kMaxCredit);
+  uncovered_credit_ = std::min(uncovered_credit_ + static_cast<int>(packet_count), kMaxCredit);
 }
 
 void TagList::count_unlisted_packet() {
@@ -90,6 +97,17 @@ void TagList::count_unlisted_packet() {
 
 void TagList::charge_credit(int& credit, size_t packet_count) {
   credit = std::max(credit - static_cast<int>(packet_count) * kUnlistedPacketCost, -kMaxCredit);
+}
+
+size_t TagList::verify_run(std::span<const Block> expected_tags) {
+  List& list = lists_[newest_index_];
+  const size_t max_count = std::min(expected_tags.size(), list.tag_count - list.next_index);
+  const uint8_t* entry = &list.tags[list.next_index * kListedTagBytes];
+  size_t count = 0;
+  for (; count < max_count && is_listed_tag(entry, expected_tags[count]); ++count) entry += kListedTagBytes;
+  list.next_index = list.next_index + count < list.tag_count ? list.next_index + count : 0;
+  earn_credit(count);
+  return count;
 }
 
 bool TagList::verify_packet(const Packet& packet, const Block& expected_tag) {

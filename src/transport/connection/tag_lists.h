@@ -33,7 +33,9 @@ class TagList {
 
   // Returns false, and keeps its lists, if `frame` is no tag list.
   bool read_frame(Bytes frame);
-  // True if a list has `expected_tag`, which is fastest in the order of the list. Otherwise `packet` waits.
+  // Returns how many of `expected_tags`, from the first on, are the next entries of the newest list.
+  size_t verify_run(std::span<const Block> expected_tags);
+  // True if a list has `expected_tag`. Otherwise `packet` waits.
   bool verify_packet(const Packet& packet, const Block& expected_tag);
   // Returns the waiting packets that a list has. Drops those that have waited for a whole batch.
   std::vector<PacketRef> take_listed_packets();
@@ -62,6 +64,7 @@ class TagList {
 
   static void charge_credit(int& credit, size_t packet_count);
   bool find_tag(const Block& tag);
+  void earn_credit(size_t packet_count);
   void count_unlisted_packet();
 
   uint64_t& unlisted_count_;
