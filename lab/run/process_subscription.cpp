@@ -8,10 +8,27 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/run/deployment.h"
+#include "platform/input_timestamps.h"
 #include "platform/native_address.h"
 
 namespace feedrelay::lab {
 namespace {
+
+// Of one datagram, or of one GRO batch, which the process has sent with one call.
+struct Arrival {
+  WallTime time;
+  size_t segment_bytes = SIZE_MAX;
+};
+
+Arrival read_arrival(msghdr& message) {
+  Arrival arrival;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr; control = CMSG_NXTHDR(&message, control)) {
+    arrival.time = parse_input_timestamp(*control).value_or(arrival.time);
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
+      arrival.segment_bytes = load_integer<uint32_t>(CMSG_DATA(control));
+  }
+  return arrival;
+}
 
 Verdict read_refusal(const nlohmann::json& event, Decision decision) {
   Verdict verdict{.decision = decision, .reason = event.at("reason")};
@@ -95,10 +112,10 @@ Result<> ProcessSubscription::open_sockets() {
     *destination = std::move(*socket);
   }
   const int is_on = 1;
-  const int is_off = 0;
+  const int uses_gro = context_.options.uses_gro ? 1 : 0;
   const NativeAddress address = NativeAddress::from_address(socket_.get_address());
   FEEDRELAY_CHECK(setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &is_on, sizeof is_on) == 0 &&
-                  setsockopt(socket_.get_descriptor(), SOL_UDP, UDP_GRO, &is_off, sizeof is_off) == 0 &&
+                  setsockopt(socket_.get_descriptor(), SOL_UDP, UDP_GRO, &uses_gro, sizeof uses_gro) == 0 &&
                   connect(event_socket_.get_descriptor(), &address.generic, address.get_size()) == 0);
   watcher_.emplace(context_.loop, socket_.get_descriptor(), [this](Instant) { read_output(); });
   return {};
@@ -157,33 +174,39 @@ void ProcessSubscription::reload_outputs() {
 
 void ProcessSubscription::read_output() {
   const ClockPair clocks = read_clock_pair();
-  std::array<uint8_t, 2 * kMaxPayloadBytes> buffer;
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+  std::array<uint8_t, UINT16_MAX> buffer;
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
   iovec vector{buffer.data(), buffer.size()};
   while (true) {
     NativeAddress source;
     msghdr message{&source, sizeof source, &vector, 1, control.data(), control.size()};
     const ssize_t size = recvmsg(socket_.get_descriptor(), &message, 0);
     if (size < 0) return;
-    const auto timestamp = load_integer<timespec>(CMSG_DATA(CMSG_FIRSTHDR(&message)));
-    const WallTime wall_time{std::chrono::seconds{timestamp.tv_sec} + Duration{timestamp.tv_nsec}};
-    const Duration time = context_.clock.to_scenario_time(clocks.monotonic_time + (wall_time - clocks.wall_time));
+    const Arrival arrival = read_arrival(message);
+    const Duration time = context_.clock.to_scenario_time(clocks.monotonic_time + (arrival.time - clocks.wall_time));
     const Bytes bytes(buffer.data(), static_cast<size_t>(size));
     if (source.to_address() == event_socket_.get_address()) {
       judge_event(time, bytes);
     } else {
-      judge_payload(time, source.to_address(), bytes);
+      judge_payloads(time, source.to_address(), bytes, arrival.segment_bytes);
     }
   }
 }
 
-void ProcessSubscription::judge_payload(Duration time, const SocketAddress& source, Bytes payload) {
+void ProcessSubscription::judge_payloads(Duration time, const SocketAddress& source, Bytes batch,
+                                         size_t segment_bytes) {
   const auto index = std::ranges::find(indexes_, source.ip, [this](size_t candidate) {
     return context_.addresses.get_subscriber_address(candidate).ip;
   });
   if (index == indexes_.end())
     return context_.record_result("lab", make_error("a payload came from {}, which is no output", source.to_string()));
-  get_stream(*index).check_output(*index, [&](SubscriptionChecker& checker) { checker.on_payload(time, payload); });
+  get_stream(*index).check_output(*index, [&](SubscriptionChecker& checker) {
+    do {
+      const Bytes payload = batch.first(std::min(segment_bytes, batch.size()));
+      checker.on_payload(time, payload);
+      batch = batch.subspan(payload.size());
+    } while (!batch.empty());
+  });
 }
 
 void ProcessSubscription::judge_event(Duration time, Bytes line) try {

@@ -39,7 +39,7 @@ class ProcessSubscription {
   void reload_outputs();
   void read_output();
   OutputSet& get_stream(size_t index) { return streams_.at(context_.plan.subscriptions[index].feed); }
-  void judge_payload(Duration time, const SocketAddress& source, Bytes payload);
+  void judge_payloads(Duration time, const SocketAddress& source, Bytes batch, size_t segment_bytes);
   void judge_event(Duration time, Bytes line);
 
   RunContext& context_;
