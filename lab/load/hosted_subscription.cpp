@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kArrivalGranularity = 2ms;
 constexpr Duration kReleaseGranularity = 1ms;
+// For how long a thread reads sockets before it runs the timers that are due.
+constexpr Duration kMaxReadTime = 2ms;
 // As many full-size datagrams as the socket of a stopped `feedrelay subscribe` holds.
 constexpr size_t kMaxHeldDatagramCount = kDefaultSocketBufferBytes / 1500;
 
@@ -32,12 +34,23 @@ LoadContext::LoadContext(const LoadSetup& load_setup)
       checker(plan, setup.record) {}
 
 // In the order of their sources, so that both the kernel's copy and the comparison find most packets in the CPU cache.
+// After a failover all sockets hold a backlog, which takes as long to read as a release may be late.
 void LoadContext::read_sockets() {
   std::ranges::sort(readable_subscriptions, {}, &HostedSubscription::get_source);
-  if (!delay_queue.has_backlog(read_monotonic_clock())) {
-    for (HostedSubscription* subscription : readable_subscriptions) subscription->read_socket();
+  Instant timer_time = read_monotonic_clock();
+  if (delay_queue.has_backlog(timer_time)) readable_subscriptions.clear();
+  for (HostedSubscription* subscription : readable_subscriptions) {
+    subscription->read_socket();
+    if (read_monotonic_clock() - timer_time < kMaxReadTime) continue;
+    run_timers();
+    timer_time = read_monotonic_clock();
   }
   readable_subscriptions.clear();
+}
+
+void LoadContext::run_timers() {
+  timers.run_timers(read_monotonic_clock(),
+                    [](HostedSubscription& subscription) { subscription.poll_subscriber(read_monotonic_clock()); });
 }
 
 void LoadContext::poll_last_receiver() {

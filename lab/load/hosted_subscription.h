@@ -23,8 +23,9 @@ class HostedSubscription;
 struct LoadContext {
   explicit LoadContext(const LoadSetup& load_setup);
 
-  // Empties readable_subscriptions.
+  // Empties readable_subscriptions. May call run_timers.
   void read_sockets();
+  void run_timers();
   void poll_last_receiver();
 
   const LoadSetup& setup;

@@ -138,9 +138,7 @@ class LoadGenerator::Worker {
     context_.read_sockets();
     context_.delay_queue.deliver_due_batches(read_monotonic_clock());
     context_.poll_last_receiver();
-    context_.timers.run_timers(read_monotonic_clock(), [](HostedSubscription& subscription) {
-      subscription.poll_subscriber(read_monotonic_clock());
-    });
+    context_.run_timers();
 
     Instant now = read_monotonic_clock();
     const Instant end_time = now + std::clamp(now - start_time, kMinSlowTaskSlice, kMaxSlowTaskSlice);
