@@ -73,8 +73,9 @@ bool SaturationMonitor::is_saturated(size_t region, Duration time) const {
   return has_nearby_time(saturated_times_[region], time);
 }
 
+// Once the feeds have ended, the edges' CPU time no longer shows what their subscriptions cost.
 bool SaturationMonitor::lacks_reserve(size_t region, Duration time) const {
-  return has_nearby_time(no_reserve_times_[region], time);
+  return has_nearby_time(no_reserve_times_[region], std::min(time, plan_.scenario.duration));
 }
 
 }  // namespace feedrelay::lab

@@ -33,5 +33,23 @@ TEST(SaturationMonitorTest, LacksReserveIfAQuarterMoreWouldNotFitWithOneEdgeDown
   EXPECT_FALSE(lacks_reserve(590ms));
 }
 
+TEST(SaturationMonitorTest, TheLastMeasurementOfRunningFeedsHoldsAfterTheyHaveEnded) {
+  const Plan plan = make_test_plan(kCheckerScenario);
+  const Duration end = plan.scenario.duration;
+  // The edges are fully busy until `busy_end`, and idle afterwards.
+  const auto lacks_reserve = [&](Duration busy_end, Duration query_time) {
+    SaturationMonitor monitor(plan, 1);
+    for (Duration time = 1s; time <= end + 4s; time += 1s) {
+      monitor.sample_edges(time, 0, [&](size_t /*node_index*/) {
+        return SaturationMonitor::NodeUsage{std::min(time, busy_end), true};
+      });
+    }
+    return monitor.lacks_reserve(0, query_time);
+  };
+  EXPECT_TRUE(lacks_reserve(end, end + 3s));
+  EXPECT_FALSE(lacks_reserve(end - 3s, end + 3s));
+  EXPECT_FALSE(lacks_reserve(end - 3s, end));
+}
+
 }  // namespace
 }  // namespace feedrelay::lab
