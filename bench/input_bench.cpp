@@ -169,21 +169,42 @@ class CheckingTap final : public FeedTap {
   std::array<Counter, kMaxWorkerCount> counters_;
 };
 
+struct CpuUsage {
+  Duration total{};
+  Duration busiest_thread{};
+};
+
 struct Measurement {
   size_t feed_count = 0;
   uint64_t expected_packets = 0;
   uint64_t timely_packets = 0;
-  Duration cpu_time{};
+  CpuUsage relay;
+  CpuUsage sources;  // A step in which one of their threads is saturated says nothing about the relay.
 };
 
-Duration sum_cpu_times(WorkerPool& pool) {
-  Duration total{};
-  for (size_t index = 0; index < pool.get_size(); ++index) {
-    std::promise<Duration> time;
-    pool.post(index, [&](Instant) { time.set_value(read_thread_cpu_time()); });
-    total += time.get_future().get();
+// Of the workers of `pools`, from `start_time` on. Sleeps until `duration` after it.
+CpuUsage measure_cpu_usage(const std::vector<WorkerPool*>& pools, Instant start_time, Duration duration) {
+  const auto read_cpu_times = [&](Instant time) {
+    std::this_thread::sleep_for(time - read_monotonic_clock());
+    std::vector<std::future<Duration>> cpu_times;
+    for (WorkerPool* pool : pools) {
+      for (size_t index = 0; index < pool->get_size(); ++index) {
+        const auto cpu_time = std::make_shared<std::promise<Duration>>();
+        cpu_times.push_back(cpu_time->get_future());
+        pool->post(index, [cpu_time](Instant) { cpu_time->set_value(read_thread_cpu_time()); });
+      }
+    }
+    return cpu_times;
+  };
+  std::vector<std::future<Duration>> start_times = read_cpu_times(start_time);
+  std::vector<std::future<Duration>> end_times = read_cpu_times(start_time + duration);
+  CpuUsage usage;
+  for (size_t index = 0; index < start_times.size(); ++index) {
+    const Duration cpu_time = end_times[index].get() - start_times[index].get();
+    usage.total += cpu_time;
+    usage.busiest_thread = std::max(usage.busiest_thread, cpu_time);
   }
-  return total;
+  return usage;
 }
 
 std::vector<Environment> create_environments(WorkerPool& pool, const Authority& authority, const std::string& name) {
@@ -229,6 +250,7 @@ struct Step {
   size_t worker_count = 0;
   size_t feed_count = 0;
   Instant start_time;
+  Duration duration{};
   SocketAddress relay_address;
 
   size_t count_sources() const { return kSourcesPerWorker * (role == Role::kGateway ? worker_count : 1); }
@@ -264,7 +286,7 @@ std::optional<Value> receive_value(int descriptor) {
 }
 
 // The sources have a process of their own, and so their own packet memory. It says when it is idle, answers each Step
-// with the sources' addresses, and stops them at the next message.
+// with the sources' addresses and then their CpuUsage, and stops them at the next message.
 void run_sources(int descriptor, const Authority& authority) {
   while (true) {
     send_value(descriptor, true);
@@ -282,6 +304,9 @@ void run_sources(int descriptor, const Authority& authority) {
                            step->start_time);
       send_value(descriptor, addresses[index]);
     }
+    std::vector<WorkerPool*> pools(sources.size());
+    std::ranges::transform(sources, pools.begin(), [](const SourceNode& source) { return source.pool.get(); });
+    send_value(descriptor, measure_cpu_usage(pools, step->start_time + kWarmUp, step->duration));
     const bool has_parent = receive_value<bool>(descriptor).has_value();
     for (const SourceNode& source : sources) source.pool->stop();
     if (!has_parent) return;
@@ -297,7 +322,8 @@ Measurement measure_input(const Options& options, const SourceProcess& sources, 
                           size_t feed_count) {
   const std::unique_ptr<WorkerPool> pool = WorkerPool::open({get_loopback_address()}, worker_count).value();
   const Instant start_time = read_monotonic_clock() + 1s;
-  const Step step{options.role, worker_count, feed_count, start_time, get_address(*pool)};
+  const Duration duration = from_seconds(options.duration_s);
+  const Step step{options.role, worker_count, feed_count, start_time, duration, get_address(*pool)};
   send_value(sources.descriptor, step);
   std::vector<SocketAddress> addresses(step.count_sources());
   for (SocketAddress& address : addresses) address = receive_value<SocketAddress>(sources.descriptor).value();
@@ -306,7 +332,6 @@ Measurement measure_input(const Options& options, const SourceProcess& sources, 
   std::ranges::transform(config->feeds, names.begin(), &FeedConfig::name);
 
   const std::vector<Environment> environments = create_environments(*pool, sources.authority, "relay");
-  const Duration duration = from_seconds(options.duration_s);
   const auto count_packets = [](Duration time) {
     return static_cast<uint64_t>(time / kFrameInterval) * kPacketsPerFrame;
   };
@@ -318,15 +343,13 @@ Measurement measure_input(const Options& options, const SourceProcess& sources, 
   pool->post(0, [&](Instant now) { relay.set_tap(now, names, &tap); });
   pool->start(nodes);
 
-  std::this_thread::sleep_for(start_time + kWarmUp - read_monotonic_clock());
-  const Duration start_cpu_time = sum_cpu_times(*pool);
-  std::this_thread::sleep_for(duration);
-  const Duration cpu_time = sum_cpu_times(*pool) - start_cpu_time;
+  const CpuUsage usage = measure_cpu_usage({pool.get()}, start_time + kWarmUp, duration);
   std::this_thread::sleep_for(kMaxLateness + kFrameInterval);
   pool->stop();
+  const CpuUsage source_usage = receive_value<CpuUsage>(sources.descriptor).value();
   send_value(sources.descriptor, true);
   FEEDRELAY_CHECK(receive_value<bool>(sources.descriptor));
-  return {feed_count, count_packets(duration) * feed_count, tap.count_packets(), cpu_time};
+  return {feed_count, count_packets(duration) * feed_count, tap.count_packets(), usage, source_usage};
 }
 
 // Bisects the range of feed counts. The result has no feeds if every step has failed.
@@ -337,8 +360,12 @@ Measurement find_capacity(const Options& options, const SourceProcess& sources, 
   for (size_t step = 0; step < options.step_count; ++step) {
     const Measurement result = measure_input(options, sources, worker_count, (low + high) / 2);
     const bool has_passed = result.timely_packets == result.expected_packets;
-    fmt::print(stderr, "workers={} feeds={} timely={} expected={} cpu_seconds={:.2f}\n", worker_count,
-               result.feed_count, result.timely_packets, result.expected_packets, to_seconds(result.cpu_time));
+    fmt::print(stderr,
+               "workers={} feeds={} timely={} expected={} cpu_seconds={:.2f} busiest_worker={:.2f} "
+               "source_cpu_seconds={:.2f} busiest_source={:.2f}\n",
+               worker_count, result.feed_count, result.timely_packets, result.expected_packets,
+               to_seconds(result.relay.total), to_seconds(result.relay.busiest_thread),
+               to_seconds(result.sources.total), to_seconds(result.sources.busiest_thread));
     (has_passed ? low : high) = result.feed_count;
     if (has_passed) best = result;
   }
@@ -366,7 +393,7 @@ void run_benchmark(const Options& options) {
     fmt::print("role={} workers={} feeds={} gbit_per_s={:.1f} packets_checked={} ns_per_packet={:.0f}\n",
                get_role_name(options.role), worker_count, best.feed_count,
                kFeedRate.to_mbps() * static_cast<double>(best.feed_count) / 1000, best.timely_packets,
-               to_seconds(best.cpu_time) * 1e9 / static_cast<double>(std::max<uint64_t>(best.timely_packets, 1)));
+               to_seconds(best.relay.total) * 1e9 / static_cast<double>(std::max<uint64_t>(best.timely_packets, 1)));
   }
 }
 
