@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import select
 import signal
 import socket
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from local_network import run_feedrelay, wait_until
@@ -208,3 +210,19 @@ def test_a_gateway_starts_while_the_local_address_of_one_path_is_absent(network)
     process = network.start_process(name, "relay", "--config", network.config_path, "--node", name)
     wait_until(lambda: process.poll() or network.fetch_admin_page(name, "/metrics"), f"{name} has started or failed")
     assert "Cannot assign requested address" not in network.read_log(name)
+
+
+def measure_idle_megabytes(network, name):
+    network.start_nodes(name)
+    status = Path(f"/proc/{network.processes[name].pid}/status").read_text()
+    network.stop_process(name, signal.SIGKILL)
+    return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) / 1000
+
+
+@pytest.mark.parametrize("name", ["ingest-1", "gateway-east", "edge-1"])
+def test_an_idle_relay_has_no_memory_for_the_declared_feeds(network, name):
+    """One delay of them takes 350 MB. The delay is long, so that even a slow host supplies that in time."""
+    initial_megabytes = measure_idle_megabytes(network, name)
+    network.edit_config("delay_ms = 2500", "delay_ms = 30000")
+    network.edit_config("bitrate_mbps = 35", "bitrate_mbps = 85")
+    assert measure_idle_megabytes(network, name) < initial_megabytes + 100

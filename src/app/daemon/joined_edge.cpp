@@ -137,7 +137,8 @@ Result<> JoinedEdge::run_relay(std::shared_ptr<const NetworkConfig> config) {
   spdlog::info("enrolled as {} in region {}, with {}", node.name, node.region,
                node.uplink_rate < kUnlimitedRate ? fmt::format("an uplink of {} Mbit/s", node.uplink_rate.to_mbps())
                                                  : "no uplink limit");
-  const Result<std::unique_ptr<RelayHost>> opened = RelayHost::open({{}, std::move(config), node, credentials_});
+  const Result<std::unique_ptr<RelayHost>> opened =
+      RelayHost::open({{}, std::move(config), node, credentials_, options_.reserves_memory});
   if (!opened) return tl::unexpected(opened.error());
   RelayHost& host = **opened;
   client_.start_running(node.uplink_rate);

@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <future>
 #include <set>
 
 #include "core/wire/packet_memory.h"
@@ -50,17 +49,6 @@ DataRate estimate_held_bitrate(const NetworkConfig& config, const NodeConfig& no
   return node.role == Role::kEdge ? std::min(bitrate, node.uplink_rate * kEdgeFeedShare) : bitrate;
 }
 
-// Returns when the memory is ready, or else after kMaxReservationWait, while the thread goes on.
-std::jthread start_reserving_memory(const NodeSetup& setup) {
-  std::packaged_task<void(std::stop_token)> task(
-      [bitrate = estimate_held_bitrate(*setup.config, setup.node),
-       delay = setup.config->delay](const std::stop_token& stop) { reserve_packet_memory(bitrate, delay, stop); });
-  const std::future<void> completion = task.get_future();
-  std::jthread thread(std::move(task));
-  completion.wait_for(kMaxReservationWait);
-  return thread;
-}
-
 }  // namespace
 
 Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name) {
@@ -97,7 +85,8 @@ Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
 RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::unique_ptr<SrtService> srt)
     : setup_(std::move(setup)),
       is_draining_by_config_(setup_.node.is_draining),
-      memory_reserver_(start_reserving_memory(setup_)),
+      memory_reserver_(get_packet_chunk_pool(), estimate_held_bitrate(*setup_.config, setup_.node),
+                       setup_.config->delay, setup_.reserves_memory),
       workers_(std::move(workers)),
       srt_(std::move(srt)),
       relay_(create_environments(*workers_, setup_.credentials, srt_.get()), setup_.config, workers_.get(),
@@ -119,6 +108,7 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
         stop();
         return kNever;
       }) {
+  memory_reserver_.wait_until_ready(kMaxReservationWait);
   if (setup_.node.role != Role::kGateway) return;
   catalog_.emplace(setup_.credentials, relay_, *workers_, control_loop_, telemetry_);
   membership_.emplace(setup_.credentials, setup_.config, relay_, *workers_, telemetry_, control_loop_,
@@ -225,6 +215,7 @@ void RelayHost::apply_config(const Result<std::shared_ptr<const NetworkConfig>>&
   }
   setup_.config = *config;
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
+  memory_reserver_.set_max_load(estimate_held_bitrate(*setup_.config, setup_.node), setup_.config->delay);
   if (membership_) membership_->set_config(setup_.config);
   telemetry_.set_config(add_joined_edges(true));
   if (srt_) srt_->set_config(setup_.config);

@@ -7,7 +7,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "app/daemon/catalog_service.h"
 #include "app/daemon/membership_service.h"
@@ -16,6 +15,7 @@
 #include "app/daemon/worker_tuner.h"
 #include "operations/monitoring/admin_server.h"
 #include "operations/monitoring/node_monitor.h"
+#include "platform/memory_reserver.h"
 #include "platform/worker_pool.h"
 #include "roles/relay/relay.h"
 
@@ -26,6 +26,7 @@ struct NodeSetup {
   std::shared_ptr<const NetworkConfig> config;
   NodeConfig node;
   Credentials credentials;
+  bool reserves_memory = false;  // See MemoryReserver.
 };
 
 // Reads the configuration and the node's key. Every failure is a configuration error.
@@ -90,7 +91,7 @@ class RelayHost {
   bool has_closed_srt_sessions_ = false;  // On worker 0.
 
   EventLoop control_loop_;
-  std::jthread memory_reserver_;
+  MemoryReserver memory_reserver_;
   std::unique_ptr<WorkerPool> workers_;
   std::unique_ptr<SrtService> srt_;  // Null without an srt_address.
   Relay relay_;

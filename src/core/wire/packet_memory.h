@@ -6,7 +6,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <stop_token>
 
 #include "core/base/units.h"
 
@@ -24,9 +23,13 @@ inline bool is_in_same_chunk(const void* first, const void* second) {
   return (reinterpret_cast<uintptr_t>(first) ^ reinterpret_cast<uintptr_t>(second)) < kPacketChunkBytes;
 }
 
-// Grows the pool to the memory that holds `bitrate` of full-size packets for `delay`, and touches it, so that no page
-// fault interrupts forwarding later. On a virtual machine, the first touch of a huge page can take 10 ms.
-void reserve_packet_memory(DataRate bitrate, Duration delay, const std::stop_token& stop = {});
+// The memory that holds `bitrate` of full-size packets for `delay`.
+size_t estimate_packet_memory_bytes(DataRate bitrate, Duration delay);
+// A share of the host's free memory. A host that is too small for all declared feeds may still carry some of them.
+size_t get_max_reserved_bytes();
+// Grows the pool to the lesser of those two, and touches it, so that no page fault interrupts the process later. On a
+// virtual machine, the first touch of a huge page can take 10 ms.
+void reserve_packet_memory(DataRate bitrate, Duration delay);
 // From now on, no page of a released packet is written again. A zero-copy send leaves references to the pages in the
 // socket of a receiver on this host, which could otherwise read the packets that replace its own.
 void prevent_packet_page_reuse();
