@@ -55,6 +55,17 @@ Such a queue and a shorter direction give identical samples, so no test of the s
 choose: if they agree within 3 ms with the midpoint of the shorter round trip, it was a queue. They need not claim to be synchronized, since
 a wrong clock rarely hits one of two given values. The unit test has the constant queue again, with wall clocks that are right.
 
+## Messages that wait in a socket
+
+One run of `many-feeds.toml` on a saturated host released packets 31 ms early. A sample used the time at which a worker read a message, so an upstream's backlog
+looked like a longer way towards it. [The bug's entry](bugs/socket-wait-shifts-releases.md) has the fix and the figures.
+
+| Option | Verdict |
+|---|---|
+| Echo the arrival time in place of the read time | Not built. It needs no new field, but the round trip that schedules repairs would no longer include the upstream's backlog |
+| Ignore the samples of an overloaded upstream | Not built. A new link then has no offset at all |
+| Send the wait beside the echo, and subtract both ends' waits from the clock's samples only | Chosen |
+
 ## Large corrections
 
 A subscriber on a stalling machine released 93 packets 141 to 151 ms late. One way to that: a first estimate through a 300 ms queue, whose

@@ -41,11 +41,29 @@ shards gives shard 0 no feeds if it has a worker to spare. Edges do not: a small
   makes fewer packets than a shard receives.
 - An edge with eight workers received nothing in time at 1,120 feeds or more. The sources shared its packet memory, which an
   edge never reuses, so they got a process of their own. It then passed 440 feeds, and still failed at 1,240, with 11 of
-  24 CPU seconds used at every load. Untested guesses: the pool renews slabs under its mutex, or all feeds start on the
-  gateway that connects first, and overload the benchmark's source.
+  24 CPU seconds used at every load. [The pool's mutex](#the-pools-mutex) was the cause. The other guess, that all feeds start on the
+  gateway that connects first, was wrong: the busiest source thread used 43% of a core.
 
 ## Results
 
 A gateway received 380, 720, 1,040 and 1,440 feeds with 1, 2, 4 and 8 workers. `many-feeds` still fails, because the whole host
 is full. Three runs, at successive commits, admitted 691, 1,291 and 989 of 1,500 subscriptions, and missed 8.4 of 67, 42 of 126
 and 15 of 94 million packets. No role has more than a quarter of the CPU time.
+
+## The pool's mutex
+
+An edge [renews the pages](spliced-page-reuse.md) of each slab, 2,200 times a second with 1,240 feeds. It did so under the pool's mutex, and `madvise` waits for a TLB flush on the core of every other worker.
+In one sample, six of the eight workers waited on a futex. A worker now renews a slab outside the mutex, and takes its page fault before the others can use it.
+
+`input_bench --edge --workers 8` ran alternately on 32 vCPUs. A step checks 7,800 packets per feed.
+
+| Feeds | Before: timely packets; CPU seconds of 24 | After |
+|---|---|---|
+| 680 | All; 9.2 | |
+| 880 | 87%; 10.4 | All; 10.7 |
+| 1,080 | | All; 13.8 |
+| 1,240 | 2%; 10.2 | All; 15.2 |
+| 1,240, for 8 s and under `perf` | 13% | 98% |
+| 1,280 | 20%; 9.7 | 87%; 17.7 |
+
+At 1,280 feeds the busiest worker ran for 77% of the time, and the vCPUs waited 92 s for their host in that round. Clearing pages is 9% of a worker, and the TLB flushes 6%.

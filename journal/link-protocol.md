@@ -257,6 +257,8 @@ Being late never increases the work per packet, or the number of messages, beyon
 
 ## Clocks
 
+The samples leave out the time that a message has waited in either end's socket, which `LinkProgress` carries for the echoed report.
+
 Each receiver estimates its upstream's clock, and adds the offset that the upstream reports for the publisher. The
 shortest round trip that a path has had counts as symmetric, and later samples only bound the offset, so queues and
 route changes do not move it. After a change of upstream, the offset stays continuous unless the new round trip

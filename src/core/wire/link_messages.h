@@ -11,6 +11,7 @@
 #include "core/base/host_clock.h"
 #include "core/base/ids.h"
 #include "core/base/random.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/codec.h"
 #include "core/wire/media_key.h"
 #include "core/wire/service_rank.h"
@@ -267,6 +268,7 @@ struct LinkProgress {
   // no sibling would deliver more.
   bool has_gateway_shortage = false;
   std::vector<FeedProgress> entries;
+  uint16_t echo_wait_ms = 0;  // How long before echo->receive_time the echoed report had reached the sender's socket.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -274,6 +276,8 @@ struct LinkProgress {
           requests_report);
     visit_flags(visit, is_narrow, has_gateway_shortage);
     visit(sent_bytes, train_id, is_train, entries);
+    // As the last field, it can be left out when it is zero.
+    if (std::is_same_v<Visitor, MessageReader> || echo_wait_ms > 0) visit_appended(visit, echo_wait_ms);
   }
 };
 

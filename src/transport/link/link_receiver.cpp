@@ -407,12 +407,16 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   if (progress.echo->send_time > path.last_echoed_time) {
     path.last_echoed_time = progress.echo->send_time;
     path.outbound_transit = progress.echo->receive_time - progress.echo->send_time;
+    path.outbound_wait = std::chrono::milliseconds(progress.echo_wait_ms);
     if (path.last_echoed_time >= first_unechoed_time_) first_unechoed_time_ = known_failure_time_ = kNever;
   }
   // An old echo would mix samples from before and after some drift.
   if (now - path.last_echoed_time > 5s) return;
+  // A host that is short of CPU time delays every message in one direction, so no minimum would remove these waits.
+  const Instant arrival_time = now - (network_ != nullptr ? network_->get_receive_wait() : 0s);
+  clock_.add_sample(now, path_index, arrival_time - progress.send_time, path.outbound_transit - path.outbound_wait,
+                    std::popcount(path.loss_history) > 2);
   const Duration inbound_transit = now - progress.send_time;
-  clock_.add_sample(now, path_index, inbound_transit, path.outbound_transit, std::popcount(path.loss_history) > 2);
   const Duration sample = std::clamp<Duration>(inbound_transit + path.outbound_transit, 1us, 10s);
   Duration& round_trip = path.status.round_trip;
   round_trip = round_trip == 0s ? sample : round_trip + std::min<Duration>(sample - round_trip, 50ms) / 4;

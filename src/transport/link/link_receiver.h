@@ -119,6 +119,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     Instant arrival_time = kNever;
     Instant interruption_time = kLongAgo;  // When the last interruption ended that does not count as loss.
     Duration outbound_transit{};
+    Duration outbound_wait{};  // The part of outbound_transit that was spent in the upstream's socket.
     Duration min_inbound_transit = Duration::max();
     uint16_t loss_history = 0;  // One bit per progress message.
     ReorderFilter reorder_filter;

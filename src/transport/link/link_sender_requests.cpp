@@ -108,7 +108,11 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   };
   const bool was_limited = is_limited();
   // The echo of the arrival time is the peer's sample of this clock.
-  paths_.receive_report(now - connection_.get_message_wait(), path_index, *report, load_);
+  const Duration message_wait = connection_.get_message_wait();
+  const Network* network = connection_.get_environment().network;
+  const Duration socket_wait = network != nullptr ? network->get_receive_wait() : 0s;
+  paths_.receive_report(now - message_wait, path_index, *report, load_,
+                        std::max<Duration>(socket_wait - message_wait, 0s));
   // The report that shows a full queue also requests what it has dropped, which must not leave at the previous rate.
   if (!had_round_trip || (!was_limited && is_limited())) update_load(now);
   const Path& path = paths_.get_path(path_index);

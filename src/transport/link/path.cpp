@@ -57,6 +57,7 @@ bool Path::is_padding_due(Instant now, Duration min_interval) const {
 void Path::stamp_progress(Instant now, LinkProgress& progress) {
   progress.send_time = now;
   progress.echo = last_report_;
+  progress.echo_wait_ms = last_report_wait_ms_;
   progress.sent_count = ++sent_count_;
   progress.sent_bytes = media_bytes_;
   progress.requests_report |= credit_.is_limited(now);
@@ -76,9 +77,10 @@ void Path::record_media(Instant now, size_t packet_count, size_t wire_bytes) {
   bucket.consume(static_cast<double>(wire_bytes));
 }
 
-void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad& load) {
+void Path::receive_report(Instant now, const LinkReport& report, const LinkLoad& load, Duration socket_wait) {
   if (last_report_ && report.send_time < last_report_->send_time) return;
   last_report_ = Echo{report.send_time, now};
+  last_report_wait_ms_ = static_cast<uint16_t>(std::min<int64_t>(socket_wait / 1ms, UINT16_MAX));
   credit_.set_credit(report.credit, now + load.margin / 4);
   if (!report.echo || report.echo->send_time > now || report.counts.sent_count > sent_count_) return;
   if (last_echo_ && report.echo->send_time <= last_echo_->send_time) return;

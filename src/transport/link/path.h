@@ -42,7 +42,7 @@ class Path {
   // Fills in the fields of `progress` that describe this path, and counts the message as sent.
   void stamp_progress(Instant now, LinkProgress& progress);
   void record_media(Instant now, size_t packet_count, size_t wire_bytes);
-  void receive_report(Instant now, const LinkReport& report, const LinkLoad& load);
+  void receive_report(Instant now, const LinkReport& report, const LinkLoad& load, Duration socket_wait = {});
   // `hold_down_jitter` is nullopt if damping is off.
   void update_state(Instant now, const LinkLoad& load, std::optional<double> hold_down_jitter);
   // What the reports since the previous call have covered. It omits loss that the path's own bursts may have caused:
@@ -107,6 +107,7 @@ class Path {
   PathState state_ = PathState::kDown;
   FlapDamper damper_;
   std::optional<Echo> last_report_;
+  uint16_t last_report_wait_ms_ = 0;
   std::optional<Echo> last_echo_;
   Duration probe_interval_{};
   Instant frequent_echo_time_ = kLongAgo;  // A round trip after probe_interval_ last fell sharply.

@@ -42,12 +42,13 @@ int get_tier(PathState state) {
 
 }  // namespace
 
-void PathSet::receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load) {
+void PathSet::receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load,
+                             Duration socket_wait) {
   if (index >= paths_.size()) {
     paths_.resize(index + 1);
     rates_.resize(index + 1, kUnlimitedRate);
   }
-  paths_[index].receive_report(now, report, load);
+  paths_[index].receive_report(now, report, load, socket_wait);
 }
 
 void PathSet::update(Instant now, const LinkLoad& load, const LinkPolicy& policy) {

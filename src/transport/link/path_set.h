@@ -36,7 +36,8 @@ class PathSet {
   size_t get_count() const { return paths_.size(); }
   Path& get_path(size_t index) { return paths_[index]; }
   const Path& get_path(size_t index) const { return paths_[index]; }
-  void receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load);
+  void receive_report(Instant now, size_t index, const LinkReport& report, const LinkLoad& load,
+                      Duration socket_wait = {});
   // Path i has the configured capacity path_rates[i], or else none. Links that share the paths divide it by demand.
   void set_shared_rates(const std::vector<DataRate>& path_rates, DataRate other_demand) {
     path_rates_ = path_rates;
