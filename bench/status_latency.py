@@ -38,7 +38,7 @@ def get_host(index: int) -> str:
 
 
 def format_config(nodes: list[tuple[str, str, int]], feed_count: int) -> str:
-    """The bitrate is low, because each relay keeps up to 16 MiB of spare memory for the declared feeds."""
+    """The bitrate is low, because each relay allocates memory for all declared feeds at its start."""
     text = ""
     for index in range(feed_count):
         text += f'[[feeds]]\nname = "feed-{index}"\nvenue = "venue-{index % VENUE_COUNT}"\nbitrate_mbps = 0.1\n'

@@ -23,7 +23,7 @@ The tournament's relays need 9 GB within the first delay, more than ten times wh
 | The lab touches and frees 25 GB from 32 threads before it starts | Took 95 s, no faster than one thread. Freed pages go back to the host, so it cannot help a standby that takes over, or a restarted node |
 | The same with the estimated 17 GB and one thread | Took 55 s although the previous run had just touched more. We had assumed that a page stays backed once it is touched |
 | The lab holds a reserve and releases it as free memory falls | Not built. The released headroom is reported within 2 s, so it needs a feedback loop, and it helps only in the lab |
-| Each relay touches its packet memory before it serves (now `--reserve-memory`) | Edges peak at 721 MB, of which about 680 are reserved. Start-up of the tournament took 10 s right after another run; at the slow rate, its 12 GB would take about 50 s |
+| Each relay touches its packet memory before it serves (chosen) | Edges peak at 721 MB, of which about 680 are reserved. Start-up of the tournament took 10 s right after another run; at the slow rate, its 12 GB would take about 50 s |
 
 The reservation is one delay of the declared feeds that the node may hold, at most an eighth of the free memory. It costs
 an edge of the tournament 680 MB even if it never carries every feed. Publishers, the emulator and the load generator
@@ -48,7 +48,7 @@ The target was 50 MB plus 1.3 times the retained bytes.
 | Touch everything, and mark it `MADV_FREE` | Not built. The kernel could reclaim it, but the start is as slow, and an edge renews its pages anyway |
 | Reserve what the failure of one sibling adds | Not built. With two gateways that is everything |
 | Shorten the retention while pages are missing | Not built. Old packets are needed most during a failover |
-| **A thread keeps spare memory ahead of the workers** | Chosen |
+| **A thread keeps spare memory ahead of the workers** | Built as `--on-demand-memory`, which is off by default |
 
 The spare memory is 16 MiB, plus the part of the other declared feeds that half of the measured supply could not provide within one delay. On a host that
 supplies 4 to 10 GB a second that part is zero. The thread measures its own page faults, so a relay that fills its first feeds on a slow host reserves the failover's memory
@@ -57,7 +57,7 @@ afterwards. Memory that has been spare for 10 s goes back to the kernel. The las
 One region with 32 feeds of 27.5 Mbit/s and 80 subscriptions ran on three cores. A gateway and an edge were killed for 8 s. Each column is one run, which missed none of 11,524,770 packets.
 The slow host is a preloaded library that spins for 8 ms per new slab. These runs had 24 MiB of spare memory, which missed the target by up to 5 MB, so it became 16.
 
-| Resident MB | Feeds | Target | Before | After | After, slow host |
+| Resident MB | Feeds | Target | Reserved | On demand | On demand, slow host |
 |---|---|---|---|---|---|
 | Gateway | 14 | 206 | 375 | 197 | 197 |
 | The same, with its sibling down | 29 | 374 | 376 | 339 | 341 |
@@ -66,8 +66,8 @@ The slow host is a preloaded library that spins for 8 ms per new slab. These run
 | Idle edge | 0 | 50 | 370 | 55 | 78 |
 
 **It does not suit many relays on one slow host.** On a fresh 32-vCPU guest, pages that had been used before took 0.1 s per GB, and others 2.7 s. `relay-crash.toml`, whose 47 relays all
-fill their memory at time zero, ran there once with `--no-reserve-memory`, and missed 19.4 of 241.7 million packets. The vCPUs also waited 219 s for their host, and there was no run with the reserve beside it, so the
-share of the page faults is not known. The lab therefore still passes `--reserve-memory` to its nodes. No relay can see that others share its supply, or that the pages which it has measured were freed a moment earlier.
+fill their memory at time zero, ran there once with `--on-demand-memory`, and missed 19.4 of 241.7 million packets. The vCPUs also waited 219 s for their host, and there was no run with the reserve beside it, so the
+share of the page faults is not known. Missed packets count before memory, so the whole reserve stays the default. No relay can see that others share its supply, or that the pages which it has measured were freed a moment earlier.
 
 ## Subscribers
 

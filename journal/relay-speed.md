@@ -78,7 +78,7 @@ So it applies only where a link may spend 2% on tag lists.
 | Splice a batch's start too | Not built. The tag list needs a fragment, and 47 packets span 16 or 17 pages of the 17. The copy is 5% of an edge, and shorter sends would cost 7% (computed) |
 | One `vmsplice` per tick | Not built. The call is 5% of an edge, and two thirds of that is per page |
 | GMAC for subscribers of feeds with few of them | Not built. 5% of an edge in `tournament.toml` (computed), for a second mode on the wire |
-| Release the packet memory that a relay has reserved and does not use | [Built later](page-faults.md#memory-that-follows-the-feeds). A failover doubles a gateway's feeds within one delay, and fresh pages can stall it |
+| Release the packet memory that a relay has reserved and does not use | [Built later, as a switch](page-faults.md#memory-that-follows-the-feeds). A failover doubles a gateway's feeds within one delay, and fresh pages can stall it |
 
 ## What is left
 
@@ -87,4 +87,4 @@ An edge's send of 43 packets takes 13.9 µs, of which 9.6 are in the kernel: thr
 The copying send of Linux 6.1 takes 360 ns per packet against 320. Without GRO the roofline took 930 ns and an edge 1,770, nearly all of it in the receivers' part of the kernel.
 
 A relay that carries every feed that it has reserved memory for stays within 50 MB plus 1.3 times the retained bytes: 373 MB for 273 MB of payload, and 79 to 87 MB for 30.
-One that carries fewer, such as a venue's second ingest or a gateway with half of the feeds, did not, until [its memory followed them](page-faults.md#memory-that-follows-the-feeds).
+One that carries fewer, such as a venue's second ingest or a gateway with half of the feeds, does so only with [`--on-demand-memory`](page-faults.md#memory-that-follows-the-feeds).

@@ -21,9 +21,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
                            [options](const Plan& plan) { return run_plan(plan, *options); });
   command->add_option("--work-dir", options->work_directory, "Keep profiles, nodes.json and logs in this directory")
       ->type_name("DIR");
-  command->add_flag_callback(
-      "--no-reserve-memory", [options] { options->reserves_memory = false; },
-      "Run the nodes without --reserve-memory, so that their memory follows their feeds");
+  command->add_flag("--on-demand-memory", options->uses_on_demand_memory, "Pass this option to every node");
   command->add_option("--edge-workers", options->edge_worker_count, "Workers per edge; by default chosen from the load")
       ->check(CLI::Range(size_t{1}, kMaxThreadCount));
   command

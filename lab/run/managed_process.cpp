@@ -207,7 +207,7 @@ std::vector<std::string> ManagedProcess::list_arguments() const {
                                      "--node",
                                      name_};
   if (has_disk_) arguments.insert(arguments.end(), {"--data-dir", get_data_directory()});
-  if (context_.options.reserves_memory) arguments.emplace_back("--reserve-memory");
+  if (context_.options.uses_on_demand_memory) arguments.emplace_back("--on-demand-memory");
   return arguments;
 }
 

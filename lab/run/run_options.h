@@ -10,8 +10,7 @@ struct RunOptions {
   std::filesystem::path work_directory;  // Empty: a temporary directory, which is removed.
   bool uses_gro = true;
   bool ignores_sync = false;
-  // All nodes fill their memory at time zero, and share one host's supply of pages, which none of them can measure.
-  bool reserves_memory = true;
+  bool uses_on_demand_memory = false;
   // Unset: chosen from the scenario's load and the core count.
   std::optional<size_t> edge_worker_count;
   std::optional<size_t> load_thread_count;

@@ -17,8 +17,7 @@ class MemoryReserver {
  public:
   // `bitrate` is that of all feeds that the node may have to hold for `delay`. With `reserves_all`, their memory is
   // touched at once and kept, however fast the host supplies pages. That protects a failover on a host that takes free
-  // pages back, and supplies them again more slowly than was measured. It is off by default, because it costs 10 MB per
-  // declared feed: journal/page-faults.md.
+  // pages back, and supplies them again more slowly than was measured.
   MemoryReserver(ChunkPool& pool, DataRate bitrate, Duration delay, bool reserves_all,
                  size_t max_spare_bytes = get_max_reserved_bytes());
 

@@ -213,14 +213,15 @@ def test_a_gateway_starts_while_the_local_address_of_one_path_is_absent(network)
 
 
 def measure_idle_megabytes(network, name):
-    network.start_nodes(name)
+    network.start_process(name, "relay", "--config", network.config_path, "--node", name, "--on-demand-memory")
+    wait_until(lambda: network.fetch_admin_page(name, "/metrics"), f"{name} serves metrics")
     status = Path(f"/proc/{network.processes[name].pid}/status").read_text()
     network.stop_process(name, signal.SIGKILL)
     return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) / 1000
 
 
 @pytest.mark.parametrize("name", ["ingest-1", "gateway-east", "edge-1"])
-def test_an_idle_relay_has_no_memory_for_the_declared_feeds(network, name):
+def test_an_idle_relay_with_on_demand_memory_has_none_for_the_declared_feeds(network, name):
     """One delay of them takes 350 MB. The delay is long, so that even a slow host supplies that in time."""
     initial_megabytes = measure_idle_megabytes(network, name)
     network.edit_config("delay_ms = 2500", "delay_ms = 30000")

@@ -16,7 +16,7 @@ struct ArchiveArguments {
   std::string node_name;
   std::string data_directory;
   double scrub_mbps = ArchiveOptions{}.scrub_rate.to_mbps();
-  bool reserves_memory = false;
+  bool uses_on_demand_memory = false;
 };
 
 ExitStatus run_archive_command(const ArchiveArguments& arguments) {
@@ -28,7 +28,7 @@ ExitStatus run_archive_command(const ArchiveArguments& arguments) {
                           {fmt::format("node \"{}\" has the role {}; run it with `feedrelay relay`", setup->node.name,
                                        get_role_name(setup->node.role))});
   }
-  setup->reserves_memory = arguments.reserves_memory;
+  setup->uses_on_demand_memory = arguments.uses_on_demand_memory;
   Result<std::unique_ptr<Disk>> disk = open_archive_disk(arguments.data_directory);
   if (!disk) return report_setup_failure(disk.error().add_context("--data-dir"));
   const Result<DiskIds> disk_ids = read_disk_ids(arguments.data_directory);
@@ -49,8 +49,8 @@ CommandAction define_command(CLI::App& command) {
   command.add_option("--scrub-mbps", arguments->scrub_mbps, "How fast to reread the recordings in search of damage")
       ->check(make_range_check(1.0, 100000.0))
       ->capture_default_str();
-  command.add_flag("--reserve-memory", arguments->reserves_memory,
-                   "Touch the memory of all declared feeds at the start, and keep it");
+  command.add_flag("--on-demand-memory", arguments->uses_on_demand_memory,
+                   "Hold memory only for the carried feeds; needs a host that supplies pages fast");
   command.footer(
       "SIGHUP reloads the configuration. SIGTERM and SIGINT stop the archive; so may SIGKILL, without harm.");
   return [arguments] { return run_archive_command(*arguments); };

@@ -22,7 +22,7 @@ struct RelayArguments {
   std::optional<std::string> admin_address;
   std::optional<double> uplink_mbps;
   size_t worker_count = 0;
-  bool reserves_memory = false;
+  bool uses_on_demand_memory = false;
 };
 
 Result<> parse_addresses(const char* option, const std::vector<std::string>& texts,
@@ -41,7 +41,7 @@ Result<> parse_addresses(const char* option, const std::vector<std::string>& tex
 Result<JoinOptions> parse_join_options(const RelayArguments& arguments) {
   JoinOptions options{
       arguments.token_path.value(), arguments.state_directory, {.worker_count = arguments.worker_count}};
-  options.reserves_memory = arguments.reserves_memory;
+  options.uses_on_demand_memory = arguments.uses_on_demand_memory;
   NodeConfig& node = options.node;
   if (arguments.uplink_mbps) options.uplink_rate = DataRate::from_mbps(*arguments.uplink_mbps);
   if (arguments.admin_address) {
@@ -77,7 +77,7 @@ ExitStatus run_relay(const RelayArguments& arguments) {
         ExitStatus::kBadUsage,
         {fmt::format("node \"{}\" is an archive; run it with `feedrelay archive`", setup->node.name)});
   }
-  setup->reserves_memory = arguments.reserves_memory;
+  setup->uses_on_demand_memory = arguments.uses_on_demand_memory;
   const Result<> result = RelayHost::open(std::move(*setup)).and_then([](const auto& host) { return host->run(); });
   return result ? ExitStatus::kSuccess : report_failure(ExitStatus::kFailure, result.error());
 }
@@ -89,8 +89,8 @@ CommandAction define_command(CLI::App& command) {
   CLI::Option* node =
       command.add_option("--node", arguments->node_name, "This node's name in the configuration")->type_name("NAME");
   config->needs(node);
-  command.add_flag("--reserve-memory", arguments->reserves_memory,
-                   "Touch the memory of all declared feeds at the start, and keep it");
+  command.add_flag("--on-demand-memory", arguments->uses_on_demand_memory,
+                   "Hold memory only for the carried feeds; needs a host that supplies pages fast");
   CLI::Option* join = command.add_option("--join", arguments->token_path, "Enroll as an edge with this join token")
                           ->type_name("FILE")
                           ->excludes(config, node);

@@ -138,7 +138,7 @@ Result<> JoinedEdge::run_relay(std::shared_ptr<const NetworkConfig> config) {
                node.uplink_rate < kUnlimitedRate ? fmt::format("an uplink of {} Mbit/s", node.uplink_rate.to_mbps())
                                                  : "no uplink limit");
   const Result<std::unique_ptr<RelayHost>> opened =
-      RelayHost::open({{}, std::move(config), node, credentials_, options_.reserves_memory});
+      RelayHost::open({{}, std::move(config), node, credentials_, options_.uses_on_demand_memory});
   if (!opened) return tl::unexpected(opened.error());
   RelayHost& host = **opened;
   client_.start_running(node.uplink_rate);

@@ -17,7 +17,7 @@ struct JoinOptions {
   std::filesystem::path state_directory;
   NodeConfig node;                      // Its name, region and uplink rate are ignored.
   std::optional<DataRate> uplink_rate;  // Default: the lowest of the region's listed edges.
-  bool reserves_memory = false;
+  bool uses_on_demand_memory = false;
 };
 
 class JoinedEdge {

@@ -86,7 +86,7 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
     : setup_(std::move(setup)),
       is_draining_by_config_(setup_.node.is_draining),
       memory_reserver_(get_packet_chunk_pool(), estimate_held_bitrate(*setup_.config, setup_.node),
-                       setup_.config->delay, setup_.reserves_memory),
+                       setup_.config->delay, !setup_.uses_on_demand_memory),
       workers_(std::move(workers)),
       srt_(std::move(srt)),
       relay_(create_environments(*workers_, setup_.credentials, srt_.get()), setup_.config, workers_.get(),

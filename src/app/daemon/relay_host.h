@@ -26,7 +26,10 @@ struct NodeSetup {
   std::shared_ptr<const NetworkConfig> config;
   NodeConfig node;
   Credentials credentials;
-  bool reserves_memory = false;  // See MemoryReserver.
+  // Memory follows the carried feeds, which saves 10 MB for each other declared one. It is off because relays that
+  // share a virtual machine with a slow supply of pages then miss packets. Turn it on where memory is backed in
+  // advance, as on a physical host: journal/page-faults.md.
+  bool uses_on_demand_memory = false;
 };
 
 // Reads the configuration and the node's key. Every failure is a configuration error.
