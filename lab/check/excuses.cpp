@@ -77,7 +77,7 @@ class ChainFinder {
       return {kUnusable};
     }
     return {settings[kRttMs].value_or(0).maximum + 2 * settings[kJitterMs].value_or(0).maximum,
-            settings[kRateMbps].value_or(kUnusable).minimum};
+            get_min_mbps(settings)};
   }
 
   template <class Predicate>
@@ -198,10 +198,11 @@ bool removes_last_path(const Plan& plan, const EventList& faults, const PlannedE
          !has_path([&](const PlannedEvent* fault) { return fault == &event || !fault->gaps_allowed; });
 }
 
-// A packet that is stamped shortly before the end of a cut has a healthy path if that interruption is at most a fifth
-// of the delay, the rest of the delay covers six round trips, and no other fault, however brief, affects the chain.
+// A packet that is stamped shortly before the end of a cut or a policer has a healthy path if that interruption is at
+// most a fifth of the delay, the rest of the delay covers six round trips, and no other fault, however brief, affects
+// the chain.
 Duration find_healthy_tail(const Plan& plan, const PlannedEvent& event, size_t feed_index, size_t region) {
-  if (event.action != Action::kCut || !event.duration) return {};
+  if ((event.action != Action::kCut && !event.link[kPolicerMbps]) || !event.duration) return {};
   const Duration delay = plan.scenario.delay;
   EventList faults;
   for (const PlannedEvent& other : plan.events) {

@@ -13,7 +13,7 @@ class SiteBudgets {
   // `has_own_threads` is as in SiteBudget.
   SiteBudgets(const Plan& plan, bool has_own_threads) : plan_(plan) {
     for (const PlannedSubscription& subscription : plan.subscriptions) {
-      if (subscription.stream != subscription.site)
+      if (subscription.stream != subscription.site && !plan.scenario.process_per_feed)
         sites_.try_emplace(subscription.site, std::make_shared<SiteBudget>(has_own_threads));
     }
   }

@@ -8,10 +8,6 @@
 namespace feedrelay::lab {
 namespace {
 
-double get_min_mbps(const LinkSettings& settings) {
-  return settings[kRateMbps].value_or(kUnlimitedRate.to_mbps()).minimum;
-}
-
 // What the site can take at worst from `begin` to `end`. A host that is short of CPU time has no known capacity.
 double find_capacity_mbps(const Plan& plan, const SubscriptionOutcome& outcome, Duration begin, Duration end) {
   const auto is_active = [&](const PlannedEvent& event) {

@@ -31,6 +31,7 @@ void Channel::transmit(Duration now, std::vector<Transit>& packets) {
   std::erase_if(packets, [&](const Transit& packet) { return packet.ip_bytes > mtu_bytes; });
   if (packets.empty()) return;
   if (values_[kRateMbps] < kUnlimitedRate.to_mbps()) limit_rate(now, packets);
+  if (values_[kPolicerMbps] < kUnlimitedRate.to_mbps()) police_packets(packets);
   drop_lost_packets(now, packets);
 
   // Packets that are sent together see the same jitter.
@@ -59,7 +60,8 @@ void Channel::update_values(Duration now) {
       next_change_time_ = std::min(next_change_time_, fault.begin + (half_period_count + 1) * half_period);
     }
     for (size_t key = 0; key < kLinkKeyCount; ++key) values_[key] = fault.values[key].value_or(values_[key]);
-    if (fault.values[kRateMbps]) queue_ = fault.has_own_queue ? &own_queue_ : shared_queue_;
+    if (fault.values[kRateMbps] || fault.values[kPolicerMbps])
+      queue_ = fault.has_own_queue ? &own_queue_ : shared_queue_;
   }
 
   // A backlog is kept as a time, which is too long once the rate has risen. It must not cause drops.
@@ -93,6 +95,22 @@ void Channel::limit_rate(Duration now, std::vector<Transit>& packets) {
   while (!queue_->idle_time_ns.compare_exchange_weak(idle_time_ns, std::max(idle_time_ns, now_ns) + added_ns,
                                                      std::memory_order_relaxed)) {
   }
+}
+
+// The policer follows the queue, so the packets that it drops have used the link's rate.
+void Channel::police_packets(std::vector<Transit>& packets) {
+  const double ns_per_byte = 8000 / values_[kPolicerMbps];
+  const int64_t burst_ns = from_milliseconds(values_[kPolicerBurstMs]).count();
+  std::erase_if(packets, [&](const Transit& packet) {
+    const int64_t time_ns = (packet.arrival_time + kQueueTimeBias).count();
+    const int64_t cost_ns = std::llround(packet.ip_bytes * ns_per_byte);
+    int64_t refill_time_ns = queue_->refill_time_ns.load(std::memory_order_relaxed);
+    do {
+      if (refill_time_ns > time_ns && refill_time_ns + cost_ns > time_ns + burst_ns) return true;
+    } while (!queue_->refill_time_ns.compare_exchange_weak(refill_time_ns, std::max(refill_time_ns, time_ns) + cost_ns,
+                                                           std::memory_order_relaxed));
+    return false;
+  });
 }
 
 // Loss alternates between bursts and runs of delivered packets, both of geometric length. Each run is in proportion to

@@ -20,9 +20,10 @@ struct Transit {
 
 using LinkValues = std::array<double, kLinkKeyCount>;
 
-// The backlog of a rate limit. Valid when zero-filled; threads and processes may share it.
+// The backlog of a rate limit, and the debt of a policer. Valid when zero-filled; threads and processes may share it.
 struct alignas(64) RateQueue {
   std::atomic<int64_t> idle_time_ns{0};
+  std::atomic<int64_t> refill_time_ns{0};  // When the policer's token bucket is full again.
 };
 
 // A cut, flap or impairment from `begin` to `end`. Where faults overlap, the later one's keys win.
@@ -49,6 +50,7 @@ class Channel {
  private:
   void update_values(Duration now);
   void limit_rate(Duration now, std::vector<Transit>& packets);
+  void police_packets(std::vector<Transit>& packets);
   void drop_lost_packets(Duration now, std::vector<Transit>& packets);
   void reorder_packets(std::vector<Transit>& packets);
   void duplicate_packets(std::vector<Transit>& packets);

@@ -275,6 +275,8 @@ std::array<double, kLinkKeyCount> Plan::draw_link_values(const LinkSettings& set
   values[kRateMbps] = kUnlimitedRate.to_mbps();
   values[kQueueMs] = 50;
   values[kMtuBytes] = 1500;
+  values[kPolicerMbps] = kUnlimitedRate.to_mbps();
+  values[kPolicerBurstMs] = 50;
   Random random = make_random(purpose, index);
   for (size_t key = 0; key < kLinkKeyCount; ++key) {
     if (settings[key]) values[key] = settings[key]->draw_value(random);

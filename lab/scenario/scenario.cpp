@@ -115,6 +115,10 @@ void parse_subscribers(TomlValue table, Scenario& scenario) {
   if (const auto value = table["rights_holders"]) scenario.rights_holders = parse_count(value, 1, kMaxSubscriptions);
   if (const auto value = table["zipf_exponent"]) scenario.zipf_exponent = value.get_number(0, 100);
   if (const auto value = table["shared_sites"]) scenario.shared_sites = value.get_bool();
+  if (const auto value = table["process_per_feed"]) {
+    scenario.process_per_feed = value.get_bool();
+    if (scenario.process_per_feed && !scenario.shared_sites) value.reject("it requires shared_sites = true");
+  }
   if (const auto value = table["subscriptions"]) {
     scenario.subscriptions = parse_count(value, 0, kMaxSubscriptions);
     if (scenario.subscriptions > 0 && scenario.feeds.count == 0) value.reject("there is no synthetic feed");

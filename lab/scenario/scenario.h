@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -44,11 +45,19 @@ enum LinkKey : uint8_t {
   kRateMbps,
   kQueueMs,
   kMtuBytes,
+  kPolicerMbps,
+  kPolicerBurstMs,
   kLinkKeyCount,
 };
 
 // The link keys that a table sets, indexed by LinkKey.
 using LinkSettings = std::array<std::optional<NumberRange>, kLinkKeyCount>;
+
+// The lowest rate that the rate limit and the policer of `settings` can have, or that of kUnlimitedRate.
+inline double get_min_mbps(const LinkSettings& settings) {
+  const NumberRange unlimited = kUnlimitedRate.to_mbps();
+  return std::min(settings[kRateMbps].value_or(unlimited).minimum, settings[kPolicerMbps].value_or(unlimited).minimum);
+}
 
 struct Topology {
   size_t venues = 1;
@@ -206,6 +215,7 @@ struct Scenario {
   size_t subscriptions = 0;
   double zipf_exponent = 0;
   bool shared_sites = false;
+  bool process_per_feed = false;  // The feeds of a shared site have no common SiteBudget.
   // Among all subscriptions, those of joins too.
   size_t srt_sockets = 0;
   size_t srt_groups = 0;

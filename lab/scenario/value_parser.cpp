@@ -26,6 +26,8 @@ constexpr std::array<LinkKeyLimits, kLinkKeyCount> kLinkKeys{{
     {"rate_mbps", 0.001, kMaxRateMbps},
     {"queue_ms", 0, kMaxMilliseconds},
     {"mtu_bytes", 68, 65'535},
+    {"policer_mbps", 0.001, kMaxRateMbps},
+    {"policer_burst_ms", 0, kMaxMilliseconds},
 }};
 
 }  // namespace
