@@ -106,7 +106,7 @@ void LinkSender::update_load(Instant now) {
     slack_floor_ =
         std::max(slack_floor_, scheduler_.is_uplink_measured() ? delay * 3 / 8
                                                                : get_slack_floor(delay, stream->get_demand().reserve));
-    stream->defer_backlog(now);
+    stream->defer_backlog(now, shortage_.get_shortage_time());
   }
   update_interval(now);
   // Parity is sized for packets that are lost independently.

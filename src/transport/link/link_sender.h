@@ -12,6 +12,7 @@
 #include "transport/link/request_state.h"
 #include "transport/link/send_stream.h"
 #include "transport/link/service_terms.h"
+#include "transport/link/shortage_detector.h"
 #include "transport/link/uplink_meter.h"
 
 namespace feedrelay {
@@ -115,6 +116,7 @@ class LinkSender {
   RedundancySender redundancy_;
 
   CatchUpPacer catch_up_;
+  ShortageDetector shortage_;
   TokenBucket pacing_bucket_;
   TokenBucket cap_bucket_;
   TokenBucket rescue_bucket_;

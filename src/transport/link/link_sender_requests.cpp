@@ -113,6 +113,7 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   const Duration socket_wait = network != nullptr ? network->get_receive_wait() : 0s;
   paths_.receive_report(now - message_wait, path_index, *report, load_,
                         std::max<Duration>(socket_wait - message_wait, 0s));
+  shortage_.add_report(now, paths_.get_received_bytes(), load_.demand, load_.slack);
   // The report that shows a full queue also requests what it has dropped, which must not leave at the previous rate.
   if (!had_round_trip || (!was_limited && is_limited())) update_load(now);
   const Path& path = paths_.get_path(path_index);

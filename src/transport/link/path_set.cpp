@@ -107,6 +107,12 @@ void PathSet::rank_paths(Instant now, const LinkLoad& load) {
             [&](uint8_t left, uint8_t right) { return get_cost(left) < get_cost(right); });
 }
 
+uint64_t PathSet::get_received_bytes() const {
+  uint64_t bytes = 0;
+  for (const Path& path : paths_) bytes += path.get_received_bytes();
+  return bytes;
+}
+
 DataRate PathSet::get_rate_limit(uint8_t index) const {
   return index < path_rates_.size() ? path_rates_[index] * share_ : kUnlimitedRate;
 }

@@ -33,6 +33,8 @@ class PathSet {
  public:
   explicit PathSet(uint64_t seed) : random_(seed), paths_(1), rates_(1, kUnlimitedRate) {}
 
+  // The media that the peer has reported on all paths, as a running total.
+  uint64_t get_received_bytes() const;
   size_t get_count() const { return paths_.size(); }
   Path& get_path(size_t index) { return paths_[index]; }
   const Path& get_path(size_t index) const { return paths_[index]; }

@@ -78,7 +78,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, const Re
   if (is_new_pull) states_.clear();
   mode_ = request.mode;
   pull_number_ = request.pull_number;
-  if (now - std::exchange(request_time_, now) > delay / 5 || is_new_pull) lag_start_ = kNever;
+  request_time_ = now;
   if (!is_live()) {
     // Each hop shortens a query, by at least the error of its timing.
     demand_ = {.query_end = now + std::clamp<Duration>(request.margin, 0s, 2 * delay) - one_way_delay -
@@ -330,27 +330,23 @@ void SendStream::take_fresh(Instant now, EpochState& state, size_t max_packets, 
   state.fresh_sends.push_back({now, previous_cursor, batch.path_index});
 }
 
-// The packets stamped from a fifth of the delay before the end of an outage have a healthy path. They are among those
+// The packets stamped from a fifth of the delay before the end of a shortage have a healthy path. They are among those
 // with at least `required_margin`, and keep their order, so a link with any spare capacity delivers all of them.
-void SendStream::defer_backlog(Instant now) {
+void SendStream::defer_backlog(Instant now, Instant shortage_time) {
   const Duration delay = get_feed().get_parameters().delay;
   if (end_slot_ != kNever || is_held()) return;
-  if (demand_.first_slot - request_time_ >= delay * 2 / 5) {
-    lag_start_ = kNever;
-    return;
-  }
-  const Epoch* newest = get_feed().find_newest_epoch();
-  // The lag that an outage further upstream has caused begins when the packets return.
-  if (newest != nullptr && newest->get_last_slot() - now > delay * 3 / 5) lag_start_ = std::min(lag_start_, now);
+  const Duration reserve = std::min(demand_.reserve, delay / 10);
+  // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
+  const Duration full_margin = std::min(reserve + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);
   // A peer whose margin has only just run out may miss nothing, because it joins with a later keyframe or requests the
   // oldest packets for one subscriber of many.
-  if (request_time_ < margin_end_ + delay / 8) return;
-  // Where propagation takes most of the delay, fresh packets have little margin too, and are no backlog.
-  Duration required_margin =
-      std::min(std::min(demand_.reserve, delay / 10) + delay * 2 / 5, get_feed().get_arrival_margin() * 3 / 5);
-  // A margin that has run out only during the catch-up must not move the split into the packets that are owed.
-  if (margin_end_ > lag_start_ + delay / 8 && now - lag_start_ < delay * 3 / 5)
-    required_margin -= std::min(now - lag_start_, required_margin / 2);
+  has_gaps_ =
+      demand_.first_slot - request_time_ < full_margin && (has_gaps_ || request_time_ >= margin_end_ + delay / 8);
+  if (!has_gaps_) return;
+  // Once the shortage has ended, the split must not advance into the packets that are owed. A link that is catching up
+  // skips only the packets that have no time for repairs.
+  const Duration required_margin =
+      std::min(full_margin, reserve + std::max(shortage_time + delay / 2 - now, delay / 5));
   for (EpochState& state : states_) {
     const Epoch* epoch = state.is_open ? get_feed().find_epoch(state.id) : nullptr;
     if (epoch == nullptr) continue;

@@ -70,8 +70,9 @@ class SendStream {
   // Takes up to `max_packets` after find_next_slot has found one.
   void take_batch(Instant now, size_t max_packets, Batch& batch);
   // If the peer has a gap anyway, and the stream is far behind, continues with newer packets, so that the peer is not
-  // always about to miss. The older ones are sent when nothing else waits.
-  void defer_backlog(Instant now);
+  // always about to miss. The older ones are sent when nothing else waits. `shortage_time` is that of the link's
+  // ShortageDetector.
+  void defer_backlog(Instant now, Instant shortage_time);
   // After find_next_slot has found a packet.
   bool has_deferred_packets() const { return !states_[next_state_index_].deferred.is_empty(); }
   // After find_next_slot has found a packet: true if the waiting packets are more than an eighth of the delay.
@@ -141,7 +142,7 @@ class SendStream {
   Instant held_slot_ = kNever;  // The packets from it on wait for max_margin_.
   Instant request_time_;
   Instant margin_end_ = kLongAgo;  // The first slot of the last request that had a margin.
-  Instant lag_start_ = kNever;     // Since when the peer has been late while this end had its packets and its reports.
+  bool has_gaps_ = false;          // The peer has run out of margin, and has not regained it.
   Instant last_horizon_ = kLongAgo;
   std::optional<KeyframeInterval> skipped_;  // Until the peer knows the epoch.
   absl::InlinedVector<EpochState, 1> states_;

@@ -132,6 +132,15 @@ TEST(LinkTest, SharesAPathsRateAmongGatewaysAndDropsTheTail) {
   EXPECT_TRUE(links.is_passable("gateway:1:0", "gateway:0:0", 10s));
 }
 
+TEST(LinkTest, APolicerPassesItsBurstAndItsRateWithoutDelay) {
+  TestLinks links(set_path_keys("policer_mbps = 10\npolicer_burst_ms = 200"));
+  EmulatedRoute route = links.make_route("gateway:0:0", "gateway:1:0");
+  EXPECT_EQ(send_packets(route, 0s, 1000).size(), 200);
+  const std::vector<Transit> packets = send_packets(route, 30ms, 1000);
+  ASSERT_EQ(packets.size(), 30);
+  EXPECT_EQ(packets.back().arrival_time, 80ms);
+}
+
 TEST(LinkTest, DropsPacketsAboveTheMtuAndStillMetersThem) {
   TestLinks links(set_path_keys("mtu_bytes = 1000"));
   EmulatedRoute route = links.make_route("gateway:0:0", "gateway:1:0");
