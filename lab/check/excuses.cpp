@@ -76,8 +76,7 @@ class ChainFinder {
         settings[kMtuBytes].value_or(kUnusable).minimum < packet_bytes) {
       return {kUnusable};
     }
-    return {settings[kRttMs].value_or(0).maximum + 2 * settings[kJitterMs].value_or(0).maximum,
-            get_min_mbps(settings)};
+    return {settings[kRttMs].value_or(0).maximum + 2 * settings[kJitterMs].value_or(0).maximum, get_min_mbps(settings)};
   }
 
   template <class Predicate>

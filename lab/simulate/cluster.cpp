@@ -12,10 +12,12 @@ constexpr size_t kSubscriberShardCount = 30;
 bool is_sharded(const Plan& plan, const SimulationOptions& options) {
   // Senders in different shards would share the rate queue of an access link, or that of a host's input.
   const auto limits_input_rate = [](const PlannedEvent& event) {
-    return (event.targets_subscriptions() && get_min_mbps(event.link) < kUnlimitedRate.to_mbps()) || event.host_rate_mbps;
+    return (event.targets_subscriptions() && get_min_mbps(event.link) < kUnlimitedRate.to_mbps()) ||
+           event.host_rate_mbps;
   };
   if (plan.scenario.topology.shared_cores) return false;
-  if (get_min_mbps(plan.scenario.access_links) < kUnlimitedRate.to_mbps() || std::any_of(plan.events.begin(), plan.events.end(), limits_input_rate))
+  if (get_min_mbps(plan.scenario.access_links) < kUnlimitedRate.to_mbps() ||
+      std::any_of(plan.events.begin(), plan.events.end(), limits_input_rate))
     return false;
   double bytes = 0;
   for (const PlannedSubscription& subscription : plan.subscriptions) {

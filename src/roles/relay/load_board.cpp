@@ -40,7 +40,6 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
       std::min(meter_.get_limit(), configured_rate * (configured_rate < kUnlimitedRate ? kMediaShare : 1));
   totals_.is_uplink_measured = meter_.get_limit() < configured_rate;
   totals_.is_experiment = meter_.is_experiment() && totals_.is_uplink_measured;
-  totals_.last_reference_site = meter_.get_last_reference_site();
   totals_.cut_time = meter_.get_cut_time();
   totals_.is_full =
       demand_ * kRepairFactor > meter_.get_limit() || meter_.has_common_loss() ||
@@ -52,6 +51,12 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
                                  std::max(demand_, guaranteed_rate * (1 / kRepairFactor)) / meter_.get_limit());
   send_rate_ = std::accumulate(send_rates_.begin(), send_rates_.end(), DataRate{});
   return totals_;
+}
+
+std::optional<DataRate> LoadBoard::exchange_probe_loss(double loss) {
+  const std::lock_guard lock(mutex_);
+  meter_.set_probe_loss(loss);
+  return meter_.needs_probes() ? std::optional(demand_) : std::nullopt;
 }
 
 void LoadBoard::set_utilization(size_t worker_index, double busy_fraction) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "transport/link/uplink_meter.h"
@@ -22,7 +23,6 @@ class LoadBoard {
     bool is_uplink_measured = false;
     bool is_experiment = false;
     Instant cut_time = kLongAgo;
-    uint64_t last_reference_site = 0;
     uint64_t confirmation_count = 0;  // See UplinkMeter.
     bool is_full = false;  // Subscriptions are suspended, or the demand has reached the measured uplink rate.
   };
@@ -36,6 +36,8 @@ class LoadBoard {
 
   // `configured_rate` is the node's uplink rate, or kUnlimitedRate.
   Totals publish(Instant now, size_t worker_index, const Entry& entry, DataRate configured_rate);
+  // Takes the loss of an edge's probes. Returns the demand while the UplinkMeter needs probes, and otherwise nullopt.
+  std::optional<DataRate> exchange_probe_loss(double loss);
   void set_utilization(size_t worker_index, double busy_fraction);
   void set_host_utilization(double busy_fraction);
   void set_shard_count(size_t shard_count);

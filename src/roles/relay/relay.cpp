@@ -85,8 +85,9 @@ class Relay::State final : public WorkerOwner, public CoreHost {
       shard.apply_worker_load(now);
       poll_shard();
       const Instant worker_deadline = worker.poll(now);
+      const Instant probe_deadline = index_ == 0 ? state_.core->probe_uplink(now, state_.loads) : kNever;
       const Instant shard_deadline = poll_shard();
-      return std::min({worker_deadline, shard_deadline, worker.get_endpoint().poll(now)});
+      return std::min({worker_deadline, probe_deadline, shard_deadline, worker.get_endpoint().poll(now)});
     }
 
     void apply_updates(Instant now) {

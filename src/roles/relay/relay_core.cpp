@@ -1,6 +1,10 @@
 #include "roles/relay/relay_core.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "control/admission/protocol/admission_policy.h"
+#include "core/base/random.h"
 #include "roles/protocol/catalog_messages.h"
 #include "roles/protocol/handover.h"
 
@@ -9,6 +13,8 @@ namespace {
 
 // In place of a worker's index, in the ID of a connection that this node has dialled.
 constexpr size_t kUpstreamMarker = 0xff;
+// Loss to a gateway that has more could pass for that of the uplink.
+constexpr double kMaxGatewayLoss = 0.01;
 
 }  // namespace
 
@@ -19,7 +25,8 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
       input_(input),
       host_(host),
       endpoint_(endpoint),
-      router_(input.get_router()) {
+      router_(input.get_router()),
+      seed_(environment.seed) {
   input.set_control_listener(*this);
   if (role_ == Role::kIngest) {
     gate_.emplace(
@@ -48,6 +55,38 @@ Instant RelayCore::poll(Instant now) {
   poll_time_ = now;
   const Instant admission_deadline = admission_ ? admission_->poll(now) : kNever;
   return std::min({input_.get_deadline(), admission_deadline, report_forwarder_.poll(now)});
+}
+
+// Of the healthy gateways, one whose link has no loss of its own. The edges of a region spread over them.
+std::string RelayCore::choose_probed_gateway(Instant now) const {
+  std::vector<std::tuple<bool, uint64_t, std::string>> candidates;
+  for (const std::string& name : gateway_names_) {
+    const Upstream* upstream = router_.find_upstream(name);
+    if (upstream == nullptr || upstream->get_connection() == nullptr || !upstream->get_link().is_healthy(now)) continue;
+    const bool is_lossy = upstream->get_status(now).paths.front().loss_fraction > kMaxGatewayLoss;
+    candidates.emplace_back(is_lossy, hash_text(name, seed_), name);
+  }
+  return candidates.empty() ? "" : std::get<std::string>(std::ranges::min(candidates));
+}
+
+Instant RelayCore::probe_uplink(Instant now, LoadBoard& loads) {
+  if (role_ != Role::kEdge) return kNever;
+  const std::optional<DataRate> demand =
+      loads.exchange_probe_loss(probed_gateway_.empty() ? 0 : uplink_prober_.get_loss());
+  if (!demand) {
+    probed_gateway_.clear();
+    return kNever;
+  }
+  Upstream* upstream = router_.find_upstream(probed_gateway_);
+  if (upstream == nullptr || upstream->get_connection() == nullptr || !upstream->get_link().is_healthy(now)) {
+    probed_gateway_ = choose_probed_gateway(now);
+    uplink_prober_.restart();
+    upstream = router_.find_upstream(probed_gateway_);
+    if (upstream == nullptr) return kNever;
+  }
+  if (const std::optional<Buffer> probe = uplink_prober_.create_probe(now, *demand))
+    upstream->get_link().send_message(*probe);
+  return uplink_prober_.get_deadline();
 }
 
 void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
@@ -113,6 +152,11 @@ void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const 
     if (telemetry_handler_) telemetry_handler_(now, *node_name, message);
   } else if (type == IngestReport::kType && node_name != nullptr) {
     route_ingest_report(now, *node_name, message);
+  } else if (const auto probe = decode_message<UplinkProbe>(message);
+             probe && role_ == Role::kGateway && peer && node_name != nullptr) {
+    host_.send_on_best_path(*peer, encode_message(UplinkProbeReply{probe->index}));
+  } else if (const auto reply = decode_message<UplinkProbeReply>(message); reply && node_name != nullptr) {
+    if (*node_name == probed_gateway_) uplink_prober_.receive_reply(*reply);
   } else if (type >= kFirstAdmissionMessageType && type < kFirstArchiveMessageType && admission_ && peer) {
     admission_->receive_message(now, *peer, message);
   } else {

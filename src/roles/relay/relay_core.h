@@ -11,6 +11,7 @@
 #include "roles/ingest/publisher_gate.h"
 #include "roles/relay/input_shard.h"
 #include "roles/relay/report_forwarder.h"
+#include "roles/relay/uplink_prober.h"
 
 namespace feedrelay {
 
@@ -38,6 +39,8 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   // As in LinkProgress.
   bool has_gateway_shortage() const { return router_.has_gateway_shortage(); }
   Instant poll(Instant now);
+  // Call it after worker 0 has sent its media. Returns the next deadline.
+  Instant probe_uplink(Instant now, LoadBoard& loads);
   void append_status(Instant now, NodeStatus& status) const;
 
   // Events of the downstream peers of all workers.
@@ -70,6 +73,7 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   }
 
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
+  std::string choose_probed_gateway(Instant now) const;
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);
   void forward_ingest_report(Instant arrival_time, IngestReport& report);
   void forward_acknowledgement(Bytes message);
@@ -93,6 +97,9 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   ReportForwarder report_forwarder_{[this](Bytes message) {
     for (const std::string& name : gateway_names_) send_telemetry(name, message);
   }};
+  UplinkProber uplink_prober_;
+  std::string probed_gateway_;  // Empty unless the uplink is being probed.
+  uint64_t seed_;
 
   absl::flat_hash_map<PeerId, std::string> node_names_;
   std::map<std::string, PeerId> node_peers_;

@@ -225,7 +225,7 @@ void RelayWorker::publish_load(Instant now) {
   const DataRate minimum = totals.uplink_rate * 0.01;
   scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)),
                              totals.is_uplink_measured);
-  scheduler_.set_uplink_experiment(now, totals.is_experiment, totals.cut_time, totals.last_reference_site);
+  scheduler_.set_uplink_experiment(now, totals.is_experiment, totals.cut_time);
 }
 
 Instant RelayWorker::poll(Instant now) {

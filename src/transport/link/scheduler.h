@@ -53,10 +53,9 @@ class Scheduler {
     uplink_rate_ = rate;
     is_uplink_measured_ = is_measured;
   }
-  // During an experiment of UplinkMeter, an edge serves the reference sites, then the first subscriptions that fit the
-  // uplink's rate, and pauses the others. Loss counts only if it was sent after `cut_time`. Call it after
-  // set_uplink_rate.
-  void set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time, uint64_t last_reference_site);
+  // The rate of an experiment of UplinkMeter starves no subscription. Loss counts only if it was sent after `cut_time`.
+  // Call it after set_uplink_rate.
+  void set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time);
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);

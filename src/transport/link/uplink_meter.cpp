@@ -21,6 +21,8 @@ constexpr int kMinLossyReviewCount = 3;
 constexpr double kMaxResidualLoss = 0.02;
 constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
+// Of the common loss. Media is sent in bursts, and loses more than single probes do.
+constexpr double kMinProbeLossRatio = 0.25;
 constexpr Duration kMaxRecoveryTime = 3 * kWindow;
 constexpr Duration kMaxRelapseTime = 2 * kWindow;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
@@ -29,8 +31,6 @@ constexpr double kMinDeliveryRatio = 0.7;
 constexpr double kMaxRepairFactor = 1.2;
 constexpr Duration kMinForeignLossMemory = 3s;
 constexpr Duration kMaxForeignLossMemory = 1min;
-constexpr Duration kFailureMemory = 1min;
-constexpr int kMaxFailureCount = 4;
 constexpr double kForeignLossNoise = 1.5;
 // Per second. The rate doubles each second while some demand waits for it. Otherwise it grows slowly near the measured
 // rate, and faster as that measurement ages.
@@ -63,9 +63,6 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
   measurement.loss =
       std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
-  measurement.has_enough_sites = sites.has_enough_sites;
-  measurement.has_recovered_site = sites.has_recovered_site;
-  measurement.has_relapsed_site = sites.has_relapsed_site;
   measurement.is_reported = 2 * sum.reported_packets > sum.sent_packets;
   measurement.is_lasting =
       sum.lost_packets >= kMinLostPackets && sum.sent_packets > 0 && 2 * affected_links >= sum.reviewed_links;
@@ -82,13 +79,14 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
 
   const Measurement measurement = measure_window(now, starts, samples);
-  has_common_loss_ = measurement.loss > kCongestionLoss &&
+  const bool is_limited = cut_count_ > 0 || is_confirmed();
+  const bool passes_uplink = !probe_loss_ || *probe_loss_ > measurement.common_loss * kMinProbeLossRatio;
+  needs_probes_ = measurement.loss > kCongestionLoss;
+  has_common_loss_ = measurement.loss > kCongestionLoss && (is_limited || passes_uplink) &&
                      (measurement.common_loss > kMaxResidualLoss || (cut_count_ > 0 && !is_confirmed()));
   if (candidate_rate_ > DataRate{}) return review_relapse(now, measurement);
-  if (cut_count_ > 0 && !is_confirmed() && measurement.is_reported && measurement.has_recovered_site)
-    return start_relapse_test(now, measurement);
   const bool is_new_loss =
-      measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
+      passes_uplink && measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
   const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
@@ -116,15 +114,16 @@ void UplinkMeter::review_cut(Instant now, const Measurement& measurement) {
     lift_limit();
   } else if (measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio) {
     // The media has ended, or the sites limit their own rates.
-    record_failure(now);
     lift_limit();
+  } else if (measurement.is_reported) {
+    probe_loss_ ? confirm_limit() : start_relapse_test(now, measurement);
   } else if (now - cut_time_ > kMaxRecoveryTime) {
     attribute_loss_to_sites(now);
   }
 }
 
 void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement) {
-  candidate_rate_ = has_common_loss_ ? std::min(limit_, measurement.get_delivery_rate()) * kDrainFactor : limit_;
+  candidate_rate_ = limit_;
   limit_ = std::max(limit_, measurement.demand) * kMaxRepairFactor;
   cut_time_ = now;
   settle_time_ = kWindow / 4 + measurement.round_trip;
@@ -133,32 +132,19 @@ void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement
 void UplinkMeter::review_relapse(Instant now, const Measurement& measurement) {
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s without the limit", 100 * measurement.loss,
                 measurement.send_rate.to_mbps());
-  if (has_common_loss_ && measurement.has_relapsed_site) {
+  if (has_common_loss_) {
     limit_ = std::exchange(candidate_rate_, {});
     cut_time_ = now;
     settle_time_ = kWindow / 4 + measurement.round_trip;
-    sites_.forget_recovery();
-    // Other edges may be pausing a reference site that only this one has chosen.
-    const int doubt_count = count_recent_failures(now) + (sites_.has_common_reference() ? 0 : 1);
-    if (++pass_count_ > doubt_count) confirm_limit();
+    confirm_limit();
   } else if (now - cut_time_ > kMaxRelapseTime) {
-    record_failure(now);
     lift_limit();
   }
 }
 
-int UplinkMeter::count_recent_failures(Instant now) const {
-  return now - failure_time_ < kFailureMemory ? failure_count_ : 0;
-}
-
-void UplinkMeter::record_failure(Instant now) {
-  failure_count_ = std::min(count_recent_failures(now) + (is_confirmed() ? 0 : 1), kMaxFailureCount);
-  failure_time_ = now;
-}
-
 void UplinkMeter::confirm_limit() {
   cut_count_ = 0;
-  foreign_loss_expiry_ = failure_time_ = kLongAgo;
+  foreign_loss_expiry_ = kLongAgo;
   confirmed_rate_ = limit_;
   ++confirmation_count_;
 }
@@ -190,7 +176,6 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 void UplinkMeter::attribute_loss_to_sites(Instant now) {
   foreign_loss_memory_ =
       has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory) : kMinForeignLossMemory;
-  record_failure(now);
   foreign_loss_ = max_loss_;
   foreign_loss_expiry_ = now + foreign_loss_memory_;
   lift_limit();
@@ -214,7 +199,6 @@ void UplinkMeter::lift_limit() {
   if (cut_count_ > 0) settle_time_ = kWindow;
   limit_ = kUnlimitedRate;
   cut_count_ = 0;
-  pass_count_ = 0;
   confirmed_rate_ = candidate_rate_ = {};
 }
 

@@ -29,16 +29,19 @@ struct UplinkSample {
   std::vector<LinkLoss> links;
 };
 
-// Loss at many sites at once is either the uplink's, or has another common cause. An experiment tells them apart: an
-// edge keeps sending the reference sites their whole rate, and changes only what the others get. With the total limited
-// to the rate that arrives, a reference site must receive its feeds in full, and without that limit its loss must
-// return. Neither policers nor a fault that ends meanwhile do both.
-// Afterwards the limit rises again, quickly while subscriptions wait for it.
+// Loss at many sites at once is either the uplink's, or has another common cause. An edge's sites may each have a
+// policer, so it also needs loss on its probes to a gateway. An experiment then limits the output to the rate that
+// arrives, which ends the loss of a full uplink, and no random loss. A relay without probes also lifts the limit once,
+// and needs the loss to return. Afterwards the limit rises again, quickly while subscriptions wait for it.
 class UplinkMeter {
  public:
   // `samples` has the latest one of each worker.
   void update(Instant now, const std::vector<UplinkSample>& samples);
+  // The recent loss on the way to a gateway, or 0 if it is unknown. Only an edge calls this.
+  void set_probe_loss(double loss) { probe_loss_ = loss; }
 
+  // True while the sites' loss could start an experiment.
+  bool needs_probes() const { return needs_probes_; }
   // What the relay may send, or kUnlimitedRate.
   DataRate get_limit() const { return limit_; }
   // True from the first experiment that has shown a full uplink, until the limit is lifted.
@@ -47,8 +50,6 @@ class UplinkMeter {
   bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
   // True from the first sign of a full uplink, which may be too weak for an experiment.
   bool has_common_loss() const { return has_common_loss_; }
-  // As in SiteLossTracker.
-  uint64_t get_last_reference_site() const { return sites_.get_last_reference_site(); }
   // When the limit was last lowered.
   Instant get_cut_time() const { return cut_time_; }
   // Changes whenever loss has turned out to be the uplink's.
@@ -62,9 +63,6 @@ class UplinkMeter {
     double common_loss = 0;    // The part that most sites share.
     bool is_lasting = false;   // An interruption is reported all at once.
     bool is_reported = false;  // The reports cover most of what was sent.
-    bool has_enough_sites = false;
-    bool has_recovered_site = false;
-    bool has_relapsed_site = false;
     bool has_waiting_subscriptions = false;
     Duration round_trip{};
 
@@ -77,8 +75,6 @@ class UplinkMeter {
   void start_relapse_test(Instant now, const Measurement& measurement);
   void review_relapse(Instant now, const Measurement& measurement);
   void confirm_limit();
-  int count_recent_failures(Instant now) const;
-  void record_failure(Instant now);
   void review_cut(Instant now, const Measurement& measurement);
   void attribute_loss_to_sites(Instant now);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
@@ -91,11 +87,12 @@ class UplinkMeter {
   Duration settle_time_{};  // Until the reports show a new limit. The window is discarded then.
   DataRate limit_ = kUnlimitedRate;
   bool has_common_loss_ = false;
+  bool needs_probes_ = false;
+  std::optional<double> probe_loss_;
   // In the current experiment.
   double max_loss_ = 0;
   DataRate delivery_rate_;  // After the previous cut. 0 if that is unknown.
   int cut_count_ = 0;
-  int pass_count_ = 0;       // Recoveries with a relapse.
   DataRate candidate_rate_;  // The limit that has ended the loss, while a higher one tests whether the loss returns.
   Instant cut_time_ = kLongAgo;
   // The load in the last two windows without common loss, the older first. Loss is reported a window late, so only that
@@ -103,10 +100,6 @@ class UplinkMeter {
   std::array<DataRate, 2> loss_free_rates_{kUnlimitedRate, kUnlimitedRate};
   DataRate confirmed_rate_;  // The limit that last ended the loss.
   uint64_t confirmation_count_ = 0;
-  // A last mile's load varies by itself, so one of many experiments passes by chance. Each that has failed recently
-  // makes the next one repeat its test once more.
-  int failure_count_ = 0;
-  Instant failure_time_ = kLongAgo;
   double foreign_loss_ = 0;  // That an experiment has not ended.
   Duration foreign_loss_memory_{};
   Instant foreign_loss_expiry_ = kLongAgo;

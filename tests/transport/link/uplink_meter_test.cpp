@@ -28,6 +28,7 @@ class UplinkMeterTest : public testing::Test {
       sample_.lossy_review_count = loss_ > 0.04 ? sample_.lossy_review_count + 1 : 0;
       sample_.reviewed_links += 40;
       sample_.round_trip_seconds += 40 * 0.03;
+      if (has_probes_) meter_.set_probe_loss(meter_.needs_probes() && !is_loss_at_sites_ ? loss_ : 0);
       meter_.update(sample_.time, {sample_});
       min_limit_ = std::min(min_limit_, meter_.get_limit());
     }
@@ -45,6 +46,8 @@ class UplinkMeterTest : public testing::Test {
   double other_loss_ = 0;               // Of the remaining links.
   uint64_t first_site_link_count_ = 1;  // Every other site has one.
   uint64_t unreported_link_count_ = 0;  // In addition to the 40.
+  bool has_probes_ = false;
+  bool is_loss_at_sites_ = false;  // The probes then lose nothing.
   double loss_ = 0;
   DataRate min_limit_ = kUnlimitedRate;
 };
@@ -58,6 +61,38 @@ TEST_F(UplinkMeterTest, FindsTheRateOfAFullUplinkAndNoticesItsReturn) {
   sample_.waiting_count = 1;
   run_for(1500ms);
   EXPECT_GT(meter_.get_limit(), kDemand * 1.1);
+}
+
+TEST_F(UplinkMeterTest, LossThatTheProbesShareConfirmsTheFirstLimitThatEndsIt) {
+  has_probes_ = true;
+  uplink_rate_ = kDemand * 0.5;
+  run_until_limited();
+  while (meter_.is_experiment()) {
+    EXPECT_LT(meter_.get_limit(), kDemand);
+    run_for(100ms);
+  }
+  EXPECT_TRUE(meter_.is_confirmed());
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.05);
+}
+
+// Policers at all sites together act like an uplink of their total rate.
+TEST_F(UplinkMeterTest, LossThatTheProbesDoNotShareLimitsNothing) {
+  has_probes_ = is_loss_at_sites_ = true;
+  uplink_rate_ = kDemand * 0.5;
+  run_for(10s);
+  EXPECT_TRUE(meter_.needs_probes());
+  EXPECT_FALSE(meter_.has_common_loss());
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+  uplink_rate_ = kUnlimitedRate;
+  run_for(1s);
+  EXPECT_FALSE(meter_.needs_probes());
+}
+
+TEST_F(UplinkMeterTest, RandomLossThatTheProbesShareConfirmsNothing) {
+  has_probes_ = true;
+  random_loss_ = 0.2;
+  run_for(10s);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
 }
 
 TEST_F(UplinkMeterTest, LossThatDoesNotDependOnTheRateIsNotTheUplinks) {
