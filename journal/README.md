@@ -19,6 +19,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Backpressure from the kernel](kernel-backpressure.md)
 - [Upgrades within one protocol version](protocol-evolution.md)
 - [Rate control of bulk transfers](bulk-rate-control.md)
+- [Why four mechanisms repeat lost messages](reliable-transfer.md)
 
 ## Routing, admission and overload
 

@@ -103,5 +103,18 @@ An archive had grown from 39 to 164 MB in 16 minutes, and a leak was suspected. 
 | 300 | 184,407 | 50,756 KiB |
 
 Until the first segment closes, its block summaries add to the growth. From then on it is 85 bytes per entry, of which 64 are the entry itself, at ten entries per feed and second.
-That is 50 MB in 16 minutes. The manual's figure was per MB stored, which holds only at a tournament's bitrates. The rest of the first observation is not explained, because its load is
-not known; the heap keeps up to 256 MiB of freed buffers on purpose, so one replay or rebuild could account for it.
+That is 50 MB in 16 minutes. The manual's figure was per MB stored, which holds only at a tournament's bitrates. The rest is freed buffers, which the heap keeps on purpose, up to 256 MiB for each arena.
+A second run had six feeds of 4 Mbit/s, a 150 ms ocean with 1% loss, and three archives. Anonymous memory in MiB:
+
+| After | Seconds | The archive that serves replays | Another source of the rebuilds | A gateway |
+|---|---|---|---|---|
+| Recording | 186 | 41 | 39 | 13 |
+| One replay | 189 | 72 | 39 | 13 |
+| Eight more | 214 | 78 | 40 | 13 |
+| A rebuild of the third archive | 244 | 116 | 102 | 13 |
+| Another | 334 | 119 | 109 | 13 |
+| 432 short subscriptions, half of them killed | 479 | 120 | 110 | 14 |
+| More recording | 659 | 121 | 111 | 14 |
+
+Under heaptrack, an archive that had served a rebuild had 91 MiB resident and 49 MB allocated: 29 MB of its disk threads' write buffers, 8 MB of packet memory, and smaller items.
+The 49 MB of fetch replies at its peak were all freed. So nothing leaks, and only the index grows, until recordings are deleted. A gateway's ledger ends at 250,000 records.
