@@ -14,9 +14,6 @@ Up to that much is deducted from the spread, as a least-squares fit of the arriv
 packets counted as loss, and the surplus of the next one was ignored, so both edges failed in turn without any loss. Packets that turn up late now excuse as many of the next
 deficit (`reorder_filter.h`).
 
-**A third cause** left the case failing in 4 of 20 runs, with 550 to 4,005 packets. Progress messages were ordered by their send times, and an answer to a query can have the
-same one as a regular message. When two such messages swapped, the count of sent packets underflowed, and the idle edge looked lossy. Their packet counts now order them: 0 of 20 runs failed.
-
 **Tests.** `TrainMeterJitterTest.JitterFailsNoIdleLinkAndPassesNoChokedOne` and `ReorderFilterTest.*`.
 
 **Cost.** A choked spare can pass, and then fails on the feed itself. In a model with 25 ms of jitter and half the feed's rate, 55 of 2,000 trains of

@@ -461,8 +461,7 @@ bool LinkReceiver::receive_message(Instant now, size_t path_index, Bytes message
   path.counts.padded_count += progress->is_padded ? 1 : 0;
   if (path.last_progress && progress->send_time < path.last_progress->send_time) return true;
   const bool is_first_part = !path.last_progress || progress->send_time > path.last_progress->send_time;
-  // Messages with one send time can overtake each other too.
-  if (is_first_part || progress->sent_count >= path.counts.sent_count) measure_path(now, path_index, *progress);
+  measure_path(now, path_index, *progress);
   if (is_first_part) issue_credit(now, path, *progress);
   if (get_inbound_queue_delay() > get_failure_timeout(delay_) / 4) queue_time_ = now;
   progress_interval_ = std::clamp<Duration>(progress->interval, 0s, kMaxProgressInterval);
