@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <set>
 #include <tuple>
 
 namespace feedrelay {
@@ -12,6 +13,8 @@ namespace {
 // kToleratedSubscriptions, so that a small imbalance does not open the feed on another edge.
 constexpr double kToleratedImbalance = 1.1;
 constexpr double kToleratedSubscriptions = 2 * kFeedCost;
+// Of an edge's load, for catching up. A request may wait for room only while the edge lacks this reserve.
+constexpr double kCpuReserveFraction = 0.25;
 // The subscribers that share a standby take at most this fraction of any edge's uplink.
 constexpr double kMaxStandbyGroupFill = 0.05;
 constexpr size_t kSampledEdgeCount = 16;
@@ -49,6 +52,40 @@ bool has_measured_room(const EdgeView& edge, const PlacementQuery& query, uint32
   return edge.get_placed_load(query.now) * gateway_count + query.bitrate <= edge.report.room;
 }
 
+bool reports_feed(const EdgeView& edge, FeedKey feed) { return std::ranges::binary_search(edge.report.feeds, feed); }
+
+// True if an edge that carries the feed could take the subscription, as soon as it has the measured room.
+bool has_carrier(const RegionView& region, const PlacementQuery& query) {
+  return std::ranges::any_of(region.get_active_indexes(), [&](size_t index) {
+    const EdgeView& edge = region.get_edges()[index];
+    return reports_feed(edge, query.feed) && can_serve(edge, query);
+  });
+}
+
+// What the subscription takes of the room of `edge`, for a feed that has a carrier. Were a further copy free, a region
+// that is short of CPU time would open every feed on every edge, with the room for many subscriptions each.
+DataRate get_placement_cost(const EdgeView& edge, const PlacementQuery& query) {
+  const DataRate start_cost = query.bitrate * kFeedStartCost;
+  const bool counts_start = edge.report.bottleneck == Denial::kCpuSaturated && !reports_feed(edge, query.feed) &&
+                            start_cost <= edge.get_load() * kCpuReserveFraction;
+  return counts_start ? start_cost : query.bitrate;
+}
+
+// As has_measured_room, with the cost of the feeds that this and the recent placements open.
+bool has_room_for_copy(const EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
+  const DataRate cost = get_placement_cost(edge, query);
+  if (cost == query.bitrate) return true;
+  std::set<FeedKey> opened_feeds;
+  DataRate placed_cost;
+  for (const RecentPlacement& placement : edge.placements) {
+    if (placement.expiry <= query.now) continue;
+    if (placement.feed == query.feed) return true;
+    const bool opens_feed = !reports_feed(edge, placement.feed) && opened_feeds.insert(placement.feed).second;
+    placed_cost += placement.bitrate * (opens_feed ? kFeedStartCost : 1);
+  }
+  return placed_cost * gateway_count + cost <= edge.report.room;
+}
+
 Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
   const bool has_placed_feed = std::ranges::any_of(edge.placements, [&](const RecentPlacement& placement) {
     return placement.feed == query.feed && placement.expiry > query.now;
@@ -56,7 +93,7 @@ Option evaluate_edge(EdgeView& edge, const PlacementQuery& query, uint32_t gatew
   // The other gateways see the same reports and make the same choices, which no report shows yet.
   const DataRate load = edge.get_load() + edge.get_placed_load(query.now) * gateway_count;
   return {&edge, load + query.bitrate, load + edge.report.feed_load * kFeedCost,
-          has_placed_feed || std::ranges::binary_search(edge.report.feeds, query.feed)};
+          has_placed_feed || reports_feed(edge, query.feed)};
 }
 
 // Lower is better. `mean_cost` and `mean_fill` are the region's cost and load per unit of uplink rate.
@@ -117,9 +154,11 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   DataRate total_cost;
   DataRate total_load;
   DataRate total_rate;
+  const bool is_carried = has_carrier(region, query);
   const auto add_option = [&](size_t index) {
     EdgeView& edge = region.get_edges()[index];
     if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) return;
+    if (is_carried && !has_room_for_copy(edge, query, region.get_gateway_count())) return;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
     total_load += options.back().load;
     total_rate += edge.report.uplink_rate;
@@ -144,11 +183,12 @@ DataRate sum_edge_room(const RegionView& region, const PlacementQuery& query) {
 
 Denial explain_missing_edge(const RegionView& region, const PlacementQuery& query) {
   Denial denial = Denial::kNoEdgeAvailable;
+  const bool is_carried = has_carrier(region, query);
   for (const EdgeView& edge : region.get_edges()) {
     if (!edge.is_live(query.now) || edge.is_overdue(query.now) || edge.is_draining()) continue;
     if (!can_serve(edge, query)) {
       if (denial == Denial::kNoEdgeAvailable) denial = Denial::kEdgeFull;
-    } else if (query.bitrate <= edge.report.room) {
+    } else if ((is_carried ? get_placement_cost(edge, query) : query.bitrate) <= edge.report.room) {
       return Denial::kCapacityUnconfirmed;
     } else {
       denial = edge.report.bottleneck == Denial::kUplinkSaturated ? Denial::kUplinkSaturated : Denial::kCpuSaturated;

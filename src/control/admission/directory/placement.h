@@ -18,7 +18,8 @@ struct PlacementQuery {
 };
 
 // The edge that should serve a new subscription, or null if none has room. Prefers an edge that carries the feed,
-// unless that edge is well above the region's mean cost or mean load. Linear in the number of edges.
+// unless that edge is well above the region's mean cost or mean load, or lacks measured room. A busy edge opens
+// a further copy of a feed only with the room for its start. Linear in the number of edges.
 EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query);
 // The load that select_primary_edge can place, in subscriptions of at least query.bitrate.
 DataRate sum_edge_room(const RegionView& region, const PlacementQuery& query);
