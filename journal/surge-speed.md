@@ -1,0 +1,56 @@
+# The CPU time of the surge
+
+## Problem
+
+[The time table](where-the-time-goes.md) shows busy machines: `site-surge.toml` needs about a fifth less CPU time to admit everybody, and more to survive its crash.
+Edges and the load generator take 73% of it. No function of the product takes more than 2% of either.
+
+## Method
+
+Full-size runs are in the time table. The other figures are from five cores of a busy Intel Xeon guest, with one region of 20 feeds, three edges and about 950 streams
+(90 million packets per run, none missed). There the host's speed varies more than a change does, but the ratio of all samples to the kernel's repeats within 1%.
+
+## Changes
+
+| Change | Whose time | Gain by itself |
+|---|---|---|
+| SHA-256 of two packets at a time, with the SSE manager of intel-ipsec-mb | Edges, subscribers | 1,013 to 581 ns for a packet on an AMD EPYC, where it was 9% of an edge. None with AVX-512 |
+| 14 spliced pages in place of 13 before a progress message; runs of packets found and verified in one pass; expanded keys kept for a visit | Edges | About 3%: the ratio fell from 2.03 to 1.99, and the kernel's copy from 3.2 to 2.7% |
+| A busy edge opens a further copy of a feed only with the room for its start | Edges, gateways | See below |
+| The lab receives the outputs of `subscribe` processes with GRO | The lab | 2.3 to 1.6 CPU s in those processes, which no longer split each batch for the lab, and most of the lab's own 0.6 cores |
+| A load thread runs due releases after 2 ms of reading | The lab | No time, but lateness. A round read up to 64 sockets of 384 datagrams first, which took up to 10.7 ms in a trace of an edge crash |
+
+The `subscribe` processes had gone from 3 to 30 CPU seconds since `7e57dec`, because the lab gives them more work. It then left out every feed whose outputs
+were requested at different times, and now adds those outputs while the process runs. Over half of their time was the kernel's, for a receiver without GRO.
+
+### Copies of feeds
+
+Receiving a feed costs an edge as much as seven subscriptions, so placement keeps a feed on one edge. Near the CPU limit that failed. The edges' reports of their room differ by chance,
+and each request went to whichever had some, as if it needed the room of one subscription. A wrong copy lasts, and deepens the shortage.
+
+Pairs of feed and edge, for 20 feeds on three edges, in a surge that exceeds the cores. Two runs each, alternately:
+
+| | Before the limit | At the limit | Admitted, of 1,450 |
+|---|---|---|---|
+| Before | 28, 26 | 53, 45 | 1,033, 934 |
+| After, with the first option below | 25, 28 | 26, 28 | 1,197, 857 |
+
+The other load of the host decides the last column. The rule spares edges with fewer than 60 subscriptions, because only a missing reserve justifies a refusal.
+
+### Refusals after the feeds' end
+
+`full-surge.toml` reported `untrue_refusal` from 52.0 s on. The checker was wrong: it took the idle edges, two seconds after the feeds had ended, for the cost of their subscriptions.
+It now keeps its last measurement. The product does make that mistake, and admitted 1,219 more in the last two seconds of one run. It cannot measure feeds that are off the air.
+
+## What failed, or was not built
+
+| Idea | Result |
+|---|---|
+| More tolerance for the first copy of a feed, so that two gateways choose the same edge in a burst of joins | 70 and 100 pairs for 64 feeds in place of 100 and 127 on the small host, but only 193 to 211 in place of 226 at full size. It changed every simulated placement, and two fixed seeds failed |
+| Prefetch the cached packet that the load generator compares with | The time moved into the prefetches: a ratio of 3.09 against 3.03. The comparison is bound by bandwidth |
+| XXH3 in place of that comparison | Not built. 60 ns for a packet in the cache against the comparison's 100 in a run, for a weaker check |
+| The program's code in private huge pages | Ingests and publishers took 5 to 9% more in two runs of two. A wake-up runs code from over 200 pages, which processes share in the caches |
+| Heaps on huge pages, in all roles | No difference in two runs |
+| Sends of 42 packets, which need no copy | Not built. The copies are 5 to 6% of an edge, and 12% more sends would cost 3% there and 1% in the load generator (computed) |
+| A tag list for every second send on clean links | Not built. About 5% of an edge (computed), but one lost datagram would look like a loss of 40% to both ends |
+| Two workers per edge in place of four; the nodes on 19 cores of their own | One run each, on a host that withheld a tenth of the CPU time. Neither admitted more |
