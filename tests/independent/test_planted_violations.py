@@ -1,7 +1,7 @@
 """The recorder and the checker catch a planted violation of each promise, and accept what the promises allow."""
 
 import pytest
-from model_run import PACKET_COUNT, ModelRun, get_slot, make_event
+from model_run import EPOCHS, PACKET_COUNT, ModelRun, get_slot, make_event
 from verifier.plan import Fault, Subscription
 
 
@@ -370,6 +370,21 @@ def test_seamless_takeover_passes(takeover):
     report = takeover.check()
     assert report.violations == []
     assert report.counts["packets_saved"] == PACKET_COUNT
+
+
+def test_standby_that_took_over_before_the_first_subscription_is_checked():
+    run = ModelRun(takeover_index=20)
+    run.other_output = [(get_slot(50) + 0.001, make_event("started", epoch=EPOCHS[1], sequence=30))]
+    assert run.get_broken_rules() == set()
+    del run.save_times[500]
+    assert run.get_broken_rules() == {"never_saved"}
+
+
+def test_inexact_gap_in_the_epoch_of_a_standby_is_caught(takeover):
+    takeover.lose_packets(1200, 1204)
+    takeover.lose_packets(1500, 1503)
+    takeover.drop_packets(1504, 1504)
+    assert takeover.get_broken_rules() == {"missed", "unreported"}
 
 
 @pytest.mark.parametrize("first, last", [(995, 999), (1000, 1004), (1500, 1504)])

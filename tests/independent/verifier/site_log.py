@@ -9,7 +9,7 @@ from .record import Entry
 
 VERDICTS = ("accepted", "queued", "refused")
 # The checker reads none of these, and they would make up most of the record.
-OMITTED_EVENTS = ("delivery_record", "outputs_reloaded", "profile_reloaded", "started")
+OMITTED_EVENTS = ("delivery_record", "outputs_reloaded", "profile_reloaded")
 
 
 @dataclass

@@ -1,29 +1,41 @@
 """Maps the sequence numbers of a standby's epochs to those of the source.
 
-A takeover starts an epoch whose numbers begin at 0, at a packet that only the product knows. The first packet that a
-subscriber releases after `epoch_changed` shows which one that is. A wrong offset cannot hide a violation of delivery,
-which is judged by the payloads: it shows as an inexact gap or an unsaved packet.
+A takeover starts an epoch whose numbers begin at 0, at a packet that only the product knows. The events that name a
+position in the epoch, and the packets released beside them, show which one that is. A wrong offset cannot hide a missed
+packet, which is found by the payloads: it shows as an inexact gap or an unsaved packet.
 """
+
+from collections import Counter, defaultdict
+from typing import Iterator
 
 from .plan import Feed, Plan
 from .record import Entry, Record
 
 
+def iterate_positions(entries: list[Entry]) -> Iterator[tuple[int, int, Entry]]:
+    """Yields an epoch and a sequence number in it, with the run of one output that begins at that packet."""
+    first_run = next((entry for entry in entries if entry["type"] == "run"), None)
+    next_position: tuple[int, int] | None = None
+    for entry in entries:
+        event = entry.get("event", {})
+        if event.get("event") == "started" and first_run:
+            yield event["epoch"], event["sequence"], first_run
+        elif event.get("event") == "epoch_changed":
+            next_position = (event["epoch"], 0)
+        elif event.get("event") == "gap":
+            next_position = (event["epoch"], event["last_sequence"] + 1)
+        elif entry["type"] == "run" and next_position:
+            yield *next_position, entry
+            next_position = None
+
+
 def find_epoch_starts(outputs: list[list[Entry]]) -> dict[int, tuple[int, int]]:
-    """Maps each epoch that began on one of `outputs` to the stream and the sequence number of its first packet."""
-    starts: dict[int, tuple[int, int]] = {}
+    """Maps each epoch to the stream and the sequence number of its first packet, as most of the events imply them."""
+    starts: dict[int, Counter[tuple[int, int]]] = defaultdict(Counter)
     for entries in outputs:
-        epoch, gap_end = None, 0
-        for entry in entries:
-            event = entry.get("event", {})
-            if event.get("event") == "epoch_changed":
-                epoch, gap_end = event.get("epoch"), 0
-            elif event.get("event") == "gap" and event["epoch"] == epoch:
-                gap_end = event["last_sequence"] + 1
-            elif entry["type"] == "run" and epoch is not None:
-                start = (entry["stream"], entry["first"] - gap_end)
-                starts[epoch], epoch = min(start, starts.get(epoch, start)), None
-    return starts
+        for epoch, sequence, run in iterate_positions(entries):
+            starts[epoch][run["stream"], run["first"] - sequence] += 1
+    return {epoch: counts.most_common(1)[0][0] for epoch, counts in starts.items()}
 
 
 def translate_feed(plan: Plan, record: Record, feed: Feed) -> None:
