@@ -43,6 +43,11 @@ A link with a `rate_limit` fault is not healthy. A `cpu_limit` fault counts as a
 Other CPU shortage and stalls of a machine excuse nothing: the checker reports their violations. A [test](../docs/development.md) with only such
 violations is skipped, and never passes.
 
+With SRT callers and standbys:
+
+- An SRT caller has one connection and no events. It counts as accepted 2 s after its request, and is owed nothing once its edge has stopped.
+- A `takeover` kills a feed's active publisher and excuses no packet. Only that publisher's last second may stay unacknowledged.
+
 ### Timing
 
 Every machine probes one reference machine ten times a second, over a link without added delay. A probe with round trip
@@ -115,3 +120,6 @@ $verify check --plan plan.json --record-dir record
 
 Power loss and the replacement of a machine come from outside. Start `host` again afterwards; the reference records the
 outage.
+
+`verify.py surge` writes the plan of the whole tournament, `network` writes the files for a plan whose addresses are filled in, and `table` shows
+[where the time went](time-table-on-machines.md).
