@@ -8,6 +8,8 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(feedrelay ${sources})
 target_include_directories(feedrelay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+# For map_code_on_huge_pages.
+target_link_options(feedrelay PRIVATE LINKER:-z,max-page-size=0x200000 LINKER:-z,separate-code)
 target_link_libraries(feedrelay PRIVATE
   absl::time
   feedrelay_archive_deletion

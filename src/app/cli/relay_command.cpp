@@ -8,6 +8,7 @@
 #include "app/daemon/relay_host.h"
 #include "operations/admin/config_values.h"
 #include "platform/host_resolver.h"
+#include "platform/huge_code_pages.h"
 
 namespace feedrelay {
 namespace {
@@ -59,6 +60,7 @@ Result<JoinOptions> parse_join_options(const RelayArguments& arguments) {
 
 ExitStatus run_joined_edge(const RelayArguments& arguments) {
   prepare_node_signals();
+  map_code_on_huge_pages();
   const Result<std::unique_ptr<JoinedEdge>> edge = parse_join_options(arguments).and_then(JoinedEdge::open);
   if (!edge) return report_setup_failure(edge.error());
   const Result<> result = (*edge)->run();
@@ -70,6 +72,7 @@ ExitStatus run_relay(const RelayArguments& arguments) {
   if (arguments.config_path.empty())
     return report_failure(ExitStatus::kBadUsage, {"--config FILE and --node NAME are required, or else --join FILE"});
   prepare_node_signals();
+  map_code_on_huge_pages();
   Result<NodeSetup> setup = load_node_setup(arguments.config_path, arguments.node_name);
   if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
   if (setup->node.role == Role::kArchive) {
