@@ -143,7 +143,8 @@ therefore takes, in this order:
 2. An edge near or below its share, chosen by rendezvous hashing, so that all gateways open a feed on the same edge.
 3. The least loaded edge.
 
-An edge that has less than half of the region's mean room below the budget comes last, so that uplinks fill evenly.
+An edge that has less than half of the region's mean room below the budget comes after these, so that uplinks fill evenly. An edge without the CPU time to start the feed comes
+before that one if its cost is at most its share, and otherwise last.
 
 A gateway counts each of its own placements of the last 400 ms once per gateway in the region, which keeps a burst from
 landing on one edge. Standby edges are drawn at random in proportion to their room. Up to 28 subscriptions of a feed, and at most 5% of an uplink, share their
@@ -200,7 +201,7 @@ A region uses as many edges as its load needs, so a gateway's work follows that 
 
 | Edge | Which | Costs a gateway |
 |---|---|---|
-| Active | Those with clients, and the first ones by a hash of their names: at least 64 that can serve, with room for the region's load once more. Two more replace each that is overdue. An edge stays active for 10 s | [Reports](#edge-reports), probes and heartbeats |
+| Active | Those with clients, and the first ones by a hash of their names: at least 64 that can serve, with room for the region's load once more. An edge without load counts with its uplink. Two more replace each that is overdue. An edge stays active for 10 s | [Reports](#edge-reports), probes and heartbeats |
 | Dormant | The others. They count for the budget, and keep their connections | One report and one heartbeat per *dormant interval*: 20 ms for each edge beyond 64, from 1 s to 1 min |
 
 Newcomers and standbys go to active edges. A subscriber that finds none gets a dormant one, which its connection activates. After

@@ -32,8 +32,11 @@ std::vector<EdgeView*> activate_edges(Instant now, RegionView& region, DataRate 
       ++missing_count;
     } else if (!edge.report.is_saturated) {
       --missing_count;
+      // An edge without load has measured no capacity. On a shared host it reports hardly any room, and activating all
+      // others for that would only add their reports to the host's load.
+      const DataRate measured_room = edge.get_load() > DataRate{} ? edge.report.room : kUnlimitedRate;
       room += std::clamp(edge.report.uplink_rate * kTargetFill - edge.get_load(), DataRate{},
-                         std::max(edge.report.room, DataRate{}));
+                         std::max(measured_room, DataRate{}));
     }
   }
   std::ranges::sort(active_indexes);

@@ -101,19 +101,26 @@ std::tuple<int, double> rank_option(const Option& option, const PlacementQuery& 
                                     double mean_fill) {
   const DataRate uplink_rate = option.edge->report.uplink_rate;
   const DataRate share = uplink_rate * mean_cost;
-  if (!option.carries_feed && option.edge->report.bottleneck == Denial::kCpuSaturated &&
-      option.edge->report.room < query.bitrate * kFeedStartCost)
-    return {4, -option.edge->report.room.bytes_per_second};
+  const EdgeReport& report = option.edge->report;
+  const bool lacks_start_room = !option.carries_feed && report.bottleneck == Denial::kCpuSaturated &&
+                                report.room < query.bitrate * kFeedStartCost;
+  const auto get_order_key = [&] {
+    return static_cast<double>(get_edge_order_key(option.edge->contact.name, query.feed));
+  };
+  // Edges divide a busy host's room by their load, so a light one has little. Another copy of the feed there does less
+  // harm than a carrier's uplink without room to catch up.
+  if (lacks_start_room && option.cost <= share) return {3, get_order_key()};
+  if (lacks_start_room) return {5, -report.room.bytes_per_second};
   // The cost alone would fill the uplinks of the edges that carry only a popular feed. Each keeps half of the mean
   // room.
   if (option.load > uplink_rate * std::min(kBudgetFill, (mean_fill + kBudgetFill) / 2))
-    return {3, option.load / uplink_rate};
+    return {4, option.load / uplink_rate};
   if (option.carries_feed && option.cost <= share * kToleratedImbalance + query.bitrate * kToleratedSubscriptions) {
     return {0, option.cost / uplink_rate};
   }
   // Rendezvous hashing: all gateways open a feed on the same edge.
   if (option.cost <= share + query.bitrate * kFeedCost) {
-    return {1, static_cast<double>(get_edge_order_key(option.edge->contact.name, query.feed))};
+    return {1, get_order_key()};
   }
   return {2, option.cost / uplink_rate};
 }
