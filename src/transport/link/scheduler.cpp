@@ -18,7 +18,8 @@ constexpr size_t kSendCostPackets = 20;
 // A slow uplink sends for up to three times kUplinkBurst, because each burst costs a wake-up.
 constexpr double kSlowUplinkBurstBytes = 48e3;
 // A host's queue holds at least this.
-constexpr Duration kMaxUplinkLateness = 10ms;
+constexpr Duration kMinHostQueueTime = 10ms;
+constexpr double kMinHostQueueBytes = 150e3;
 constexpr Duration kLossMemory = 1s;
 // A brief stall costs no packet, and must not keep subscribers from leaving a faulty edge.
 constexpr Duration kMinGatewayShortageDuration = 1s;
@@ -227,8 +228,11 @@ void Scheduler::run_timers(Instant now) {
 Instant Scheduler::serve_links(Instant now, size_t max_packets) {
   const double burst_bytes =
       std::clamp(kSlowUplinkBurstBytes, uplink_rate_.get_bytes(kUplinkBurst), uplink_rate_.get_bytes(3 * kUplinkBurst));
-  uplink_bucket_.refill(now, uplink_rate_,
-                        burst_bytes + uplink_rate_.get_bytes(std::min(lateness_, kMaxUplinkLateness)));
+  // A slow uplink needs several wake-ups per tick. If the waits for a core cost it rate, it would seem full. A
+  // measured rate is that of a queue beyond the host, which may be shorter.
+  const double queue_bytes =
+      std::max(uplink_rate_.get_bytes(kMinHostQueueTime), is_uplink_measured_ ? 0 : kMinHostQueueBytes);
+  uplink_bucket_.refill(now, uplink_rate_, burst_bytes + std::min(uplink_rate_.get_bytes(lateness_), queue_bytes));
   const uint64_t packet_limit = counters_.fresh_packets + counters_.repair_packets + max_packets;
   for (size_t batch_count = 0; !rank_queue_.empty() || !deadline_queue_.empty() || !spare_queue_.empty();) {
     advance_queues(now);
