@@ -41,6 +41,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Stalls of a virtual CPU](cpu-stalls.md)
 - [Surviving a slow host](slow-host.md)
 - [A thousand nodes on one machine](thousand-nodes.md)
+- [Small edges on a shared host](shared-host-edges.md)
 
 ## Speed
 

@@ -58,7 +58,7 @@ class Emulator::Worker {
       if (!is_bulk) setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceValue);
       prefault_heap(heap_bytes);
       if (!is_bulk && links_.plan.scenario.delay > kMinRankedDelay) set_priority(Priority::kRealTime);
-      loop_.set_batching_interval(kBatchingInterval, [] { return kBatchingInterval; });
+      loop_.set_batching_interval(kBatchingInterval, [](Instant) { return kBatchingInterval; });
       loop_.run();
       cpu_time_ = read_thread_cpu_time();
     });

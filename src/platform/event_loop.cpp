@@ -82,7 +82,7 @@ void EventLoop::wait_for_events(Instant deadline) {
     // A watcher may have left input for this iteration.
     read_events(0ns);
     if (!ready_events_.empty()) return sleep_state_.end_sleep();
-    sleep_time = std::min(batching_interval_, deadline - start + get_timer_slack_());
+    sleep_time = std::min(batching_interval_, deadline - start + get_timer_slack_(deadline));
     std::this_thread::sleep_for(sleep_time);
     event_wait_start = read_monotonic_clock();
   }

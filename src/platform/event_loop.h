@@ -28,6 +28,7 @@ class Timer;
 class EventLoop {
  public:
   using Callback = std::function<void(Instant now)>;
+  using TimerSlackGetter = std::function<Duration(Instant deadline)>;
 
   EventLoop();
 
@@ -44,10 +45,10 @@ class EventLoop {
   void post(Callback task);
 
   // While events are frequent, the loop sleeps for up to `interval` and then handles them together, because a wake-up
-  // costs more than a control message does. Watchers and tasks run that much later, and timers by at most the result of
-  // `get_timer_slack`.
+  // costs more than a control message does. Watchers and tasks run that much later, and a timer by at most what
+  // `get_timer_slack` returns for its deadline.
   void set_batching_interval(
-      Duration interval, std::function<Duration()> get_timer_slack = [] { return Duration{}; }) {
+      Duration interval, TimerSlackGetter get_timer_slack = [](Instant) { return Duration{}; }) {
     batching_interval_ = interval;
     get_timer_slack_ = std::move(get_timer_slack);
   }
@@ -87,7 +88,7 @@ class EventLoop {
   SleepState sleep_state_;
 
   Duration batching_interval_{};
-  std::function<Duration()> get_timer_slack_;
+  TimerSlackGetter get_timer_slack_;
   Duration mean_event_wait_{};
 
   Instant measurement_start_;

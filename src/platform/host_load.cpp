@@ -75,7 +75,8 @@ double HostLoadMeter::measure_load(const ThreadTimes& times, const std::function
   // An idle edge hardly runs, and so hardly waits, but would get the newcomers that its peers refuse.
   if (run_queue_time > (times.run_time - previous.run_time) / 4) wait_time_ = times.time;
   const bool is_one_of_many = std::max(run_fraction_, kOneFeedRunFraction) * static_cast<double>(peer_count_) >= 1;
-  const bool competes = is_small ? is_one_of_many && times.time - wait_time_ < kContentionMemory : has_contention();
+  const bool competes = is_small ? is_one_of_many && times.time - wait_time_ < kContentionMemory
+                                 : times.time - contention_time_ < kContentionMemory;
   if (!competes) {
     ticks_.reset();
     return load_ = 0;
@@ -86,10 +87,6 @@ double HostLoadMeter::measure_load(const ThreadTimes& times, const std::function
   if (previous_ticks)
     load_ += (compute_busy_fraction(*previous_ticks, *ticks_) - load_) * (load_ > 0 ? tick_weight : 1);
   return load_;
-}
-
-bool HostLoadMeter::has_contention() const {
-  return times_.time - contention_time_ < kContentionMemory && contention_time_ != kLongAgo;
 }
 
 }  // namespace feedrelay

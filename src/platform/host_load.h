@@ -43,8 +43,8 @@ class HostLoadMeter {
   // a whole one with its peers. Work of a lower priority can fill the cores without harm, and a thread that needs
   // little still gets it. Only then is `read_ticks` called.
   double measure_load(const ThreadTimes& times, const std::function<CpuTicks()>& read_ticks);
-  // True if the thread has recently waited for a core.
-  bool has_contention() const;
+  // True if the last call of measure_load has found the thread competing for the cores.
+  bool is_competing() const { return ticks_.has_value(); }
 
  private:
   ThreadTimes times_{.time = kLongAgo};

@@ -1,6 +1,7 @@
 // The Network of one worker or client, over real UDP sockets.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -36,7 +37,11 @@ class UdpNetwork final : public Network {
   bool has_unread_input() const override { return has_unread_input_; }
   Instant get_input_time() const override { return input_time_; }
   Duration get_receive_wait() const override { return receive_state_ != nullptr ? receive_state_->wait : 0s; }
+  Duration get_batching_wait() const override { return std::min(get_receive_wait(), batching_interval_); }
   Instant get_drop_time() const override;
+
+  // That of the loop which reads the sockets.
+  void set_batching_interval(Duration interval) { batching_interval_ = interval; }
 
   const std::vector<UdpSocket>& get_sockets() const { return sockets_; }
   UdpCounters read_counters() const;
@@ -53,6 +58,7 @@ class UdpNetwork final : public Network {
   const ReceiveState* receive_state_ = nullptr;  // Of the socket that is being read.
   bool has_unread_input_ = false;                // Since the last poll.
   Instant input_time_ = kNever;
+  Duration batching_interval_{};
 };
 
 // Runs `node` on `loop`: passes it what `network` receives, and polls it at its deadlines and at the end of every

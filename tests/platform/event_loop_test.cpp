@@ -74,7 +74,7 @@ TEST(EventLoop, BatchingHandlesFrequentTasksTogether) {
 TEST(EventLoop, BatchingDelaysFrequentTimersOnRequest) {
   EventLoop loop;
   loop.run_once();
-  loop.set_batching_interval(1s, [] { return 1s; });
+  loop.set_batching_interval(1s, [](Instant) { return 1s; });
   const Instant start = read_monotonic_clock();
   loop.run_once(start + 800ms);
   EXPECT_GE(read_monotonic_clock() - start, 1s);
@@ -83,8 +83,8 @@ TEST(EventLoop, BatchingDelaysFrequentTimersOnRequest) {
 TEST(EventLoop, BatchingDelaysTimersByAtMostTheSlack) {
   EventLoop loop;
   loop.run_once();
-  loop.set_batching_interval(1h, [] { return 50ms; });
   const Instant start = read_monotonic_clock();
+  loop.set_batching_interval(1h, [start](Instant deadline) { return deadline == start + 800ms ? 50ms : 0ms; });
   loop.run_once(start + 800ms);
   EXPECT_GE(read_monotonic_clock() - start, 850ms);
   EXPECT_LT(read_monotonic_clock() - start, 1min);

@@ -102,7 +102,7 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
   const Poller batching_poller(loop, [&](Instant now) {
     const bool is_transferring = archive.is_transferring(now);
     loop.set_batching_interval(is_transferring ? kTransferBatchingInterval : kSavingBatchingInterval,
-                               [=] { return is_transferring ? 0ms : kSavingBatchingInterval; });
+                               [=](Instant) { return is_transferring ? 0ms : kSavingBatchingInterval; });
     return kNever;
   });
   const Sampler<ArchiveStatus> sampler(loop, [&](Instant now) {

@@ -5,11 +5,8 @@
 namespace feedrelay {
 namespace {
 
-// A small edge spends more on wake-ups than on its datagrams. The longer interval adds at most half of itself to the
-// error of a first clock offset.
+// A small edge spends more on wake-ups than on its datagrams.
 constexpr Duration kSmallEdgeInterval = 10ms;
-// Among hundreds of edges on one host, this interval saves a quarter of their CPU time if it applies to timers too.
-constexpr Duration kSharedHostInterval = 20ms;
 // So few fit in any socket buffer.
 constexpr double kMaxSmallEdgeDatagramCount = 20;
 // Of a socket buffer, by the mean input of one interval. The rest is for keyframes.
@@ -20,7 +17,7 @@ constexpr double kMaxSpareBusyFraction = 0.7;
 constexpr uint64_t kMaxRepairPercent = 10;
 
 Duration get_max_interval(const WorkerConditions& worker) {
-  // An edge gains nothing more, and a joiner's first clock offset would be less exact.
+  // An edge gains nothing more.
   if (worker.role == Role::kEdge || !worker.has_spare_slack) return kLongDelayBatchingInterval;
   // An ingest has few feeds, so wake-ups are the largest part of its work.
   return std::min<Duration>(worker.delay, 2560ms) / (worker.role == Role::kIngest ? 160 : 320);
@@ -47,10 +44,15 @@ BatchingPolicy choose_batching_policy(const WorkerConditions& worker) {
   // The other workers receive their packets from worker 0, and would answer every claim an interval later.
   const bool is_small_edge = worker.role == Role::kEdge && worker.worker_index == 0 &&
                              worker.received_per_second * to_seconds(kSmallEdgeInterval) < kMaxSmallEdgeDatagramCount;
-  if (is_small_edge && worker.waits_for_cores) return {kSharedHostInterval, kSharedHostInterval, pacing_slack};
-  if (is_small_edge) return {kSmallEdgeInterval, kLongDelayBatchingInterval, pacing_slack};
   const DataRate input_rate{std::max(worker.received_per_second, 1.0) * kFullPacketBytes};
   const Duration fill_time = input_rate.get_duration(static_cast<double>(worker.receive_buffer_bytes) * kMaxBufferFill);
+  // Among hundreds of edges on one host, each wake-up finds cold caches. Subscribers are served only at the ticks, so
+  // one more wake-up between two of them is for joins and failovers. The timers of SRT do not follow the ticks.
+  if (is_small_edge && worker.competes_for_cores && !worker.serves_srt) {
+    const Duration interval = std::clamp(fill_time, kSmallEdgeInterval, get_edge_tick_period(worker.delay) / 2);
+    return {interval, interval, pacing_slack, true};
+  }
+  if (is_small_edge) return {kSmallEdgeInterval, kLongDelayBatchingInterval, pacing_slack};
   const Duration interval = std::clamp(fill_time, short_interval, get_max_interval(worker));
   return {interval, interval, pacing_slack};
 }

@@ -1,4 +1,5 @@
-// How often a busy worker of a relay wakes up. journal/slow-host.md and journal/relay-speed.md have the measurements.
+// How often a busy worker of a relay wakes up. journal/slow-host.md, journal/relay-speed.md and
+// journal/shared-host-edges.md have the measurements.
 #pragma once
 
 #include "core/config/network_config.h"
@@ -13,8 +14,9 @@ struct WorkerConditions {
   Duration delay{};
   double received_per_second = 0;                           // Datagrams.
   size_t receive_buffer_bytes = kDefaultSocketBufferBytes;  // Of each of its sockets.
-  bool waits_for_cores = false;
-  bool has_spare_slack = false;  // As SlackMonitor::add_sample.
+  bool serves_srt = false;
+  bool competes_for_cores = false;  // As HostLoadMeter::is_competing.
+  bool has_spare_slack = false;     // As SlackMonitor::add_sample.
 };
 
 // Decides whether a worker may trade some of its feeds' slack for fewer wake-ups. Its answers then come late, so under
@@ -35,6 +37,7 @@ struct BatchingPolicy {
   Duration interval{};
   Duration timer_slack{};
   Duration pacing_timer_slack{};  // While a link waits for the rate of its path or of the uplink.
+  bool has_exact_ticks = false;   // The slack ends at the next tick of an edge.
 };
 
 BatchingPolicy choose_batching_policy(const WorkerConditions& worker);

@@ -125,7 +125,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   for (size_t index = 0; index < workers_->get_size(); ++index) {
     nodes.push_back(srt_ ? &srt_->attach_worker(index, relay_.get_worker(index)) : &relay_.get_worker(index));
     WorkerTuner& tuner =
-        tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node.role);
+        tuners_.emplace_back(relay_, index, workers_->get_loop(index), workers_->get_network(index), setup_.node);
     monitor_.add_worker(
         workers_->get_loop(index), workers_->get_network(index),
         [this, index](Instant now) {

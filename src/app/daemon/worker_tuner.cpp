@@ -17,15 +17,18 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
     relay_.set_host_utilization(std::max(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks),
                                          quota_ ? quota_->measure_usage(sample.time) : 0));
   }
-  worker_.waits_for_cores = host_load_.has_contention();
+  worker_.competes_for_cores = host_load_.is_competing();
   worker_.has_spare_slack = slack_.add_sample(sample.time, worker_.delay, sample.status, sample.busy_fractions.front());
   update_batching_interval();
 }
 
 void WorkerTuner::update_batching_interval() {
   const BatchingPolicy policy = choose_batching_policy(worker_);
-  loop_.set_batching_interval(policy.interval, [this, policy] {
-    return relay_.is_pacing(worker_.worker_index) ? policy.pacing_timer_slack : policy.timer_slack;
+  network_.set_batching_interval(policy.interval);
+  loop_.set_batching_interval(policy.interval, [this, policy](Instant deadline) {
+    if (relay_.is_pacing(worker_.worker_index)) return policy.pacing_timer_slack;
+    if (!policy.has_exact_ticks) return policy.timer_slack;
+    return std::min(policy.timer_slack, relay_.get_tick_time(worker_.worker_index, deadline) - deadline);
   });
 }
 

@@ -12,12 +12,14 @@ namespace feedrelay {
 // Used on the thread of its worker.
 class WorkerTuner {
  public:
-  WorkerTuner(Relay& relay, size_t worker_index, EventLoop& loop, const UdpNetwork& network, Role role)
+  WorkerTuner(Relay& relay, size_t worker_index, EventLoop& loop, UdpNetwork& network, const NodeConfig& node)
       : relay_(relay),
         loop_(loop),
-        worker_{.role = role,
+        network_(network),
+        worker_{.role = node.role,
                 .worker_index = worker_index,
-                .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes()} {}
+                .receive_buffer_bytes = network.get_sockets().front().read_receive_buffer_bytes(),
+                .serves_srt = node.srt_address.has_value()} {}
 
   void set_config(const NetworkConfig& config);
   // `sample` is of this worker alone.
@@ -28,6 +30,7 @@ class WorkerTuner {
 
   Relay& relay_;
   EventLoop& loop_;
+  UdpNetwork& network_;
   WorkerConditions worker_;
   Instant sample_time_ = kLongAgo;
   uint64_t received_count_ = 0;  // At sample_time_.

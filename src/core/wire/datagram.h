@@ -75,6 +75,9 @@ class Network {
   virtual Instant get_input_time() const { return kNever; }
   // During Node::receive: for how long the datagrams have waited in the socket.
   virtual Duration get_receive_wait() const { return {}; }
+  // The part of get_receive_wait that the host has chosen, to read more datagrams per wake-up. It is no delay of the
+  // path and no sign of a shortage, so samples of clocks and round trips leave it out.
+  virtual Duration get_batching_wait() const { return {}; }
   // No earlier than the last time at which a full receive buffer dropped input.
   virtual Instant get_drop_time() const { return kLongAgo; }
 };

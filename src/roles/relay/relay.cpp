@@ -312,6 +312,10 @@ void Relay::set_host_utilization(double busy_fraction) { state_->loads.set_host_
 
 bool Relay::is_pacing(size_t worker_index) const { return state_->nodes.at(worker_index)->worker.is_pacing(); }
 
+Instant Relay::get_tick_time(size_t worker_index, Instant time) const {
+  return state_->nodes.at(worker_index)->worker.get_tick_time(time);
+}
+
 void Relay::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   state_->set_config(now, std::move(config));
 }

@@ -54,6 +54,8 @@ class Relay {
   void set_host_utilization(double busy_fraction);
   // True if the worker's next deadline may be that of a rate limit, so that a late timer would cost throughput.
   bool is_pacing(size_t worker_index) const;
+  // The first tick of an edge's worker that is not before `time`.
+  Instant get_tick_time(size_t worker_index, Instant time) const;
 
   // The rest are called on the thread of worker 0.
   // Applies new feeds, nodes, routes, rates, revocations and draining. The node's own role and addresses must not

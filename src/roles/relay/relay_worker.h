@@ -57,6 +57,7 @@ class RelayWorker {
   void measure_input_wait(Instant now) { scheduler_.record_input_wait(now, get_input_wait(network_, now)); }
   void check_invariants() const { scheduler_.check_invariants(); }
   bool is_pacing() const { return scheduler_.is_pacing(); }
+  Instant get_tick_time(Instant time) const { return scheduler_.get_tick_time(time); }
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
     received_count_ += datagrams.size();
     measure_input_wait(now);

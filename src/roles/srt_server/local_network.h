@@ -52,6 +52,7 @@ class DivertingNetwork final : public Network {
   bool has_unread_input() const override { return network_.has_unread_input(); }
   Instant get_input_time() const override { return network_.get_input_time(); }
   Duration get_receive_wait() const override { return network_.get_receive_wait(); }
+  Duration get_batching_wait() const override { return network_.get_batching_wait(); }
   Instant get_drop_time() const override { return network_.get_drop_time(); }
 
  private:

@@ -88,7 +88,7 @@ class Connection {
   virtual uint8_t get_dialled_worker_byte() const { return 0; }
   // Null if the path has no validated address. The acceptor learns each path from the dialler's messages on it.
   virtual const Route* find_route(size_t path_index) const = 0;
-  // During on_message: how long the message has waited for the end of the handshake.
+  // During on_message: how long the message has waited for the end of the handshake, or as Network::get_batching_wait.
   virtual Duration get_message_wait() const { return 0s; }
   // True while the peer sends from an address that is not validated yet. What is sent still goes to the previous one.
   virtual bool is_address_pending(size_t /*path_index*/) const { return false; }

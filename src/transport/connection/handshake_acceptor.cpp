@@ -159,7 +159,8 @@ bool HandshakeAcceptor::keep_early_datagram(Instant now, ConnectionId local_id, 
   handshake.early_bytes += size;
   Buffer bytes(datagram.get_size());
   datagram.copy_bytes(bytes.data());
-  handshake.accepted.early_datagrams.push_back({now, route, std::move(bytes)});
+  handshake.accepted.early_datagrams.push_back(
+      {now - environment_.network->get_batching_wait(), route, std::move(bytes)});
   return true;
 }
 

@@ -56,7 +56,7 @@ class SecureConnection final : public Connection {
   size_t get_path_count() const override { return paths_.size(); }
   uint8_t get_dialled_worker_byte() const override { return dialled_worker_byte_; }
   const Route* find_route(size_t path_index) const override;
-  Duration get_message_wait() const override { return message_wait_; }
+  Duration get_message_wait() const override { return std::max(message_wait_, network_.get_batching_wait()); }
   bool is_address_pending(size_t path_index) const override { return paths_[path_index].challenge != nullptr; }
   void set_message_wait(Duration wait) { message_wait_ = wait; }
   void send_messages(size_t path_index, std::span<const Bytes> messages) override;

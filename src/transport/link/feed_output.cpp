@@ -68,7 +68,7 @@ Duration FeedOutput::get_tick_period() const {
 }
 
 Instant FeedOutput::get_next_tick(Instant time) const {
-  return time + get_tick_period() - (time.time_since_epoch() + tick_phase_) % get_tick_period();
+  return feedrelay::get_next_tick(time, get_tick_period(), tick_phase_);
 }
 
 bool FeedOutput::advance(Instant now, bool has_spare_cpu) {

@@ -392,15 +392,17 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
     path.counts.dropped_count +=
         sent_count - std::min(sent_count, path.counts.received_count - path.echoed_counts.received_count);
   }
+  const Instant arrival_time = now - (network_ != nullptr ? network_->get_batching_wait() : 0s);
   const Duration drift = path.last_progress ? (now - path.last_progress->receive_time) / 1000 : 0s;
   path.last_progress = Echo{progress.send_time, now};
+  path.progress_arrival_time = arrival_time;
   path.settle_time = progress.settle_time;
   path.counts.sent_count = progress.sent_count;
   path.echoed_counts = path.counts;
   path.status.state = static_cast<PathState>(progress.path_state);
   path.status.loss_fraction = progress.loss_permille / 1000.0;
   // The floor rises as fast as two clocks can drift apart.
-  const Duration transit = now - progress.send_time;
+  const Duration transit = arrival_time - progress.send_time;
   path.min_inbound_transit = std::min(transit - drift, path.min_inbound_transit) + drift;
   path.queue_delay = transit - path.min_inbound_transit;
   if (!progress.echo) return;
@@ -413,11 +415,10 @@ void LinkReceiver::measure_path(Instant now, size_t path_index, const LinkProgre
   // An old echo would mix samples from before and after some drift.
   if (now - path.last_echoed_time > 5s) return;
   // A host that is short of CPU time delays every message in one direction, so no minimum would remove these waits.
-  const Instant arrival_time = now - (network_ != nullptr ? network_->get_receive_wait() : 0s);
-  clock_.add_sample(now, path_index, arrival_time - progress.send_time, path.outbound_transit - path.outbound_wait,
-                    std::popcount(path.loss_history) > 2);
-  const Duration inbound_transit = now - progress.send_time;
-  const Duration sample = std::clamp<Duration>(inbound_transit + path.outbound_transit, 1us, 10s);
+  const Duration receive_wait = network_ != nullptr ? network_->get_receive_wait() : 0s;
+  clock_.add_sample(now, path_index, now - receive_wait - progress.send_time,
+                    path.outbound_transit - path.outbound_wait, std::popcount(path.loss_history) > 2);
+  const Duration sample = std::clamp<Duration>(transit + path.outbound_transit, 1us, 10s);
   Duration& round_trip = path.status.round_trip;
   round_trip = round_trip == 0s ? sample : round_trip + std::min<Duration>(sample - round_trip, 50ms) / 4;
   round_trip_ = round_trip;
@@ -444,7 +445,9 @@ DataRate LinkReceiver::get_site_rate(Instant now, const InboundPath& path) const
 
 // A relay's socket also queues handshakes and reports, which less media would not shorten. It sheds load instead.
 void LinkReceiver::issue_credit(Instant now, InboundPath& path, const LinkProgress& progress) {
-  const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_ ? network_->get_receive_wait() : 0s;
+  const Duration relay_wait = network_ != nullptr && !adopts_feed_parameters_
+                                  ? network_->get_receive_wait() - network_->get_batching_wait()
+                                  : 0s;
   const Duration queue_delay = std::max<Duration>(path.queue_delay - relay_wait, 0s);
   path.credit_issuer.receive_progress(now, progress,
                                       {queue_delay, delay_, demand_, get_lag(), get_site_rate(now, path)});
@@ -606,6 +609,7 @@ void LinkReceiver::send_report(Instant now, size_t path_index, std::vector<FeedR
                     .settle_time = path.settle_time,
                     .idle_interval = get_requested_interval(now),
                     .credit = path.credit_issuer.get_credit()};
+  if (report.echo) report.echo->receive_time = path.progress_arrival_time;
   for (const FeedPull& pull : pulls_) {
     if (!pull.is_live()) report.train = train_.request_train(now, pull.get_feed().get_wire_rate(), delay_);
   }

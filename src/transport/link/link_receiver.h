@@ -112,6 +112,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
  private:
   struct InboundPath {
     std::optional<Echo> last_progress;
+    Instant progress_arrival_time;  // Of last_progress, before Network::get_batching_wait.
     Duration settle_time{};
     PathCounts counts;         // Running.
     PathCounts echoed_counts;  // At last_progress.

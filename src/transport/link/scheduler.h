@@ -78,6 +78,8 @@ class Scheduler {
   Instant poll(Instant now, Input input = {});
   // True if the last poll has left a link waiting for the rate of the uplink or of its paths.
   bool is_pacing() const { return pacing_end_ != kLongAgo; }
+  // The first tick of an edge that is not before `time`.
+  Instant get_tick_time(Instant time) const { return get_next_tick(time - 1ns, tick_period_, tick_phase_); }
 
   SendCounters& get_counters() { return counters_; }
   const SendCounters& get_counters() const { return counters_; }

@@ -68,6 +68,11 @@ constexpr Duration get_reorder_allowance(Duration slack) {
 // ticks in a row can be lost within the failure timeout.
 constexpr Duration get_edge_tick_period(Duration delay) { return get_failure_timeout(delay) * 10 / 29; }
 
+// The first tick after `time`.
+constexpr Instant get_next_tick(Instant time, Duration period, Duration phase) {
+  return time + period - (time.time_since_epoch() + phase) % period;
+}
+
 // The time before its slot at which a packet has to leave, at the latest, for three repair rounds on the remaining
 // hops. `reserve` is their one-way delay. A node that lacks capacity spends the time above this floor before it sheds
 // load.

@@ -2,10 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "transport/link/timing.h"
+
 namespace feedrelay {
 namespace {
 
 constexpr WorkerConditions kBusyGateway{.role = Role::kGateway, .delay = 2500ms, .received_per_second = 100'000};
+constexpr WorkerConditions kEdgeOnSharedHost{.role = Role::kEdge, .delay = 2500ms, .competes_for_cores = true};
 
 TEST(BatchingPolicy, AShortDelayShortensTheInterval) {
   WorkerConditions worker = kBusyGateway;
@@ -60,9 +63,21 @@ TEST(BatchingPolicy, ASmallSocketBufferShortensTheInterval) {
 }
 
 TEST(BatchingPolicy, AnEdgeOnASharedHostPacesWithExactTimers) {
-  const BatchingPolicy policy = choose_batching_policy({.role = Role::kEdge, .delay = 2500ms, .waits_for_cores = true});
-  EXPECT_EQ(policy.timer_slack, 20ms);
+  const BatchingPolicy policy = choose_batching_policy(kEdgeOnSharedHost);
+  EXPECT_EQ(policy.interval, get_edge_tick_period(2500ms) / 2);
+  EXPECT_EQ(policy.timer_slack, policy.interval);
+  EXPECT_TRUE(policy.has_exact_ticks);
   EXPECT_EQ(policy.pacing_timer_slack, 0ms);
+}
+
+TEST(BatchingPolicy, SrtCallersOrASmallSocketBufferShortenTheIntervalOnASharedHost) {
+  WorkerConditions worker = kEdgeOnSharedHost;
+  worker.serves_srt = true;
+  EXPECT_EQ(choose_batching_policy(worker).interval, 10ms);
+  worker.serves_srt = false;
+  worker.received_per_second = 1900;
+  worker.receive_buffer_bytes = 212'992;
+  EXPECT_NEAR(to_milliseconds(choose_batching_policy(worker).interval), 10, 0.5);
 }
 
 }  // namespace

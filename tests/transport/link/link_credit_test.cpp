@@ -11,9 +11,11 @@ constexpr size_t kPayloadBytes = 1000;
 struct BusyNetwork final : Network {
   void send(const Route& /*route*/, std::span<const Datagram> /*datagrams*/) override {}
   Duration get_receive_wait() const override { return receive_wait; }
+  Duration get_batching_wait() const override { return batching_wait; }
   Instant get_drop_time() const override { return drop_time; }
 
   Duration receive_wait{};
+  Duration batching_wait{};
   Instant drop_time = kLongAgo;
 };
 
@@ -72,6 +74,14 @@ TEST_F(LinkCreditTest, ARelayLimitsItsUpstreamBehindAQueue) {
 }
 
 TEST_F(LinkCreditTest, AWaitInARelaysOwnSocketLimitsNothing) { EXPECT_FALSE(build_queue(true).credit); }
+
+TEST_F(LinkCreditTest, ABatchingWaitIsNoDelayOfThePath) {
+  network.receive_wait = network.batching_wait = 40ms;
+  now += 40ms;
+  const LinkReport report = exchange_messages(10, 40ms);
+  EXPECT_EQ(report.echo.value_or(Echo{}).receive_time, now - 40ms);
+  EXPECT_EQ(upstream.get_inbound_queue_delay(), 0ms);
+}
 
 TEST_F(LinkCreditTest, AWaitInASubscribersOwnSocketLimitsItsEdge) {
   upstream.adopt_feed_parameters();
