@@ -82,7 +82,7 @@ if(NOT FEEDRELAY_SANITIZERS)
   add_seed_search_test(port-change-on-narrow-link ${regression_directory}/port-change-on-narrow-access-link.toml
                        "packets were missed")
   foreach(name all-but-one-edge-fail choked-ingest-on-narrow-venue-links
-               cut-ends-on-narrow-uplink one-narrow-detour-left slow-uplinks-with-short-delay
+               one-narrow-detour-left slow-uplinks-with-short-delay
                policed-sites-during-shortage impaired-gateway-on-narrow-paths
                takeover-backlog-on-narrow-access-link takeover-just-after-encoder-pause loss-bursts-on-slow-feeds
                uplink-slows-twice)

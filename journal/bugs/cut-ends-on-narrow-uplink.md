@@ -1,4 +1,4 @@
-# The end of a cut on a narrow uplink can cost packets (partly open)
+# The end of a cut on a narrow uplink can cost packets
 
 **Found by** simulations of one venue uplink with 1.35 to 1.8 times the feed's rate, and cuts of 1 to 4 s (model-run).
 
@@ -13,8 +13,9 @@ An ingest [keeps pulling](report-cut-stops-media.md) through a cut of all venue 
 
 **Cost.** For that delay, the relays next to the venue fail over without hedges.
 
-**Still open.** The links return one after another, and a gateway can move to the ingest that lacks the backlog. A long queue can make the publisher seem down.
-`scenarios.expected_failures/cut-ends-on-narrow-uplink` fails 5 of 60 seeds, instead of 19.
+**A second cause.** The links return one after another, and a gateway can move to the ingest that lacks the backlog. A long queue can make the publisher seem down.
+With the fix above, the scenario failed 5 of 60 seeds, instead of 19. By `7e0dc917` it passed all 600 seeds of its search, so it is now
+`regressions/cut-ends-on-narrow-uplink.toml`. Which change did that was not measured.
 
 | Tried, and not kept | Result |
 |---|---|
