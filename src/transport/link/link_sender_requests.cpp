@@ -171,7 +171,7 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
     requests_.unknown_feeds.erase(request.feed);
     stream = streams_.insert(stream, std::make_unique<SendStream>(*output, *this, scheduler_.get_counters()));
   }
-  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay());
+  needs_progress_ |= (*stream)->apply_request(now, request, horizon, get_one_way_delay(), scheduler_.get_input_wait());
   if (!peer.is_node) {
     (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
     (*stream)->set_audience(get_audience());

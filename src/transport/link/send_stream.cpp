@@ -72,7 +72,7 @@ Instant SendStream::skip_to_keyframe(Instant first_slot, bool is_new_pull) {
 }
 
 bool SendStream::apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon,
-                               Duration one_way_delay) {
+                               Duration one_way_delay, Duration input_wait) {
   const Duration delay = get_feed().get_parameters().delay;
   const bool is_new_pull = request.mode != mode_ || request.pull_number != pull_number_;
   if (is_new_pull) states_.clear();
@@ -87,7 +87,7 @@ bool SendStream::apply_request(Instant now, const FeedRequest& request, const Re
   }
   announcer_.apply_request(get_feed(), request);
   max_margin_ = std::chrono::milliseconds(request.max_margin_ms);
-  Instant first_slot = get_first_slot(request, now - one_way_delay);
+  Instant first_slot = get_first_slot(request, now - input_wait - one_way_delay);
   // A subscriber that knows no epoch has released nothing. With a short delay it has no backlog.
   if (request.epochs.empty() && !request.span && output_.has_regular_ticks()) {
     first_slot = skip_to_keyframe(std::clamp(first_slot, now - 1h, now + 1h), is_new_pull);

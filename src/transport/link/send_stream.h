@@ -52,8 +52,9 @@ class SendStream {
   bool is_held() const { return max_margin_ > 0s; }
   Instant get_request_time() const { return request_time_; }
 
-  // Returns true if `request` starts a new pull.
-  bool apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, Duration one_way_delay);
+  // Returns true if `request` starts a new pull. `input_wait` is how long it has waited in the socket.
+  bool apply_request(Instant now, const FeedRequest& request, const ReportHorizon& horizon, Duration one_way_delay,
+                     Duration input_wait);
   void add_late_arrivals(EpochId epoch, const RangeSet& late);
 
   // Returns true if the peer has to be told about a new epoch before it can use its packets.
