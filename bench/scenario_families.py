@@ -154,6 +154,30 @@ def generate_narrow_paths(seed: int) -> Table:
     return dict(scenario, events=events)
 
 
+def generate_cpu_shortages(seed: int) -> Table:
+    rng = random.Random(seed)
+    delay_s = rng.choice([1.5, 2.5, 2.5, 2.5, 4])
+    edge_count = rng.choice([1, 2, 2, 3])
+    target = rng.choice(["edge:*:*", "edge:*:*", "edge:*:*", "gateway:*:*"])
+    percent = rng.choice([40, 50, 60, 70, 80, 80, 90])
+    # From a shortage that the delay absorbs to one that outlasts it several times.
+    duration_s = round(min(delay_s / (1 - percent / 100) * rng.uniform(0.5, 2.5), 16), 3)
+    events: list[Table] = [dict(at_s=9, action="throttle_cpu", target=target, percent=percent, duration_s=duration_s)]
+    if edge_count > 1 and rng.random() < 0.2:
+        events.append(dict(at_s=round(9 + rng.uniform(0, duration_s), 3), action="kill", target="edge:0:0"))
+    return dict(
+        duration_s=math.ceil(9 + duration_s + 3 * delay_s),
+        delay_ms=int(delay_s * 1000),
+        topology=make_single_region(edge_count) | dict(ingests_per_venue=2, media_cost_factor=rng.choice([30, 90])),
+        feeds=dict(count=rng.choice([2, 3, 6]), bitrate_mbps=[1.2, 2.1], gop_ms=[1000, 2000], keyframe_ratio=8),
+        venue_links=dict(rtt_ms=4),
+        access_links=dict(rtt_ms=[5, 40], jitter_ms=2, loss_percent=rng.choice([0.3, 1, 1, 3])),
+        subscribers=dict(rights_holders=30, subscriptions=20 * edge_count, zipf_exponent=1.0),
+        events=[dict(at_s=2, action="join", count=20 * edge_count, over_s=3), *events],
+        expect=dict(max_missed_packets=0, max_suspended_percent=100),
+    )
+
+
 FAMILIES: dict[str, Callable[[int], Table]] = {
     "failed-edges": generate_failed_edges,
     "impaired-edges": generate_impaired_edges,
@@ -163,6 +187,8 @@ FAMILIES: dict[str, Callable[[int], Table]] = {
     "slow-uplinks": venue_families.generate_slow_uplinks,
     **{family: partial(generate_faults.generate_scenario, family) for family in generate_faults.FAMILIES},
 }
+# Many of their seeds fail, so they serve to compare two versions, and are not part of "all".
+STRESS_FAMILIES: dict[str, Callable[[int], Table]] = {"cpu-shortages": generate_cpu_shortages}
 
 
 def format_keys(table: Table) -> str:
@@ -170,7 +196,7 @@ def format_keys(table: Table) -> str:
 
 
 def format_scenario(family: str, seed: int) -> str:
-    scenario: Table = {"name": f"{family}-{seed}", "seed": seed, **FAMILIES[family](seed)}
+    scenario: Table = {"name": f"{family}-{seed}", "seed": seed, **(FAMILIES | STRESS_FAMILIES)[family](seed)}
     text = format_keys({key: value for key, value in scenario.items() if not isinstance(value, (dict, list))})
     for name, value in scenario.items():
         if isinstance(value, dict) and value:
@@ -193,7 +219,7 @@ def simulate_scenario(lab_path: Path, scenario_text: str) -> Any:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("family", choices=["all", *FAMILIES])
+    parser.add_argument("family", choices=["all", *FAMILIES, *STRESS_FAMILIES])
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=210, help="the number of seeds")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))

@@ -1,6 +1,7 @@
 #include "transport/link/link_sender.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/base/containers.h"
 #include "core/base/prefetch.h"
@@ -20,6 +21,11 @@ constexpr Duration kRescueBurst = 500ms;
 // Above the feed's own pacing, so that a stream that keeps up is not paced twice.
 constexpr double kPacingHeadroom = 1.1;
 constexpr Duration kLongestBatch = 90ms;
+// The probability that all repair rounds of a late worker's batch lose a message.
+constexpr double kLateTurnResidualLoss = 3e-9;
+// The estimate of a smaller loss is too uncertain. With a larger one, a batch is as short as a tick anyway.
+constexpr double kMinLateTurnLoss = 0.01;
+constexpr double kMaxLateTurnLoss = 0.2;
 constexpr Duration kMinProbeInterval = 6ms;
 // From this rate on, a link's media shows that it is alive between two progress messages.
 constexpr DataRate kMinBatchedRate = DataRate::from_mbps(4);
@@ -39,6 +45,13 @@ constexpr size_t kDescribingPathCount = 2;
 
 Duration get_planned_time_left(const SendStream& stream, Duration margin) {
   return get_planned_margin(margin - stream.get_demand().reserve, stream.get_feed().get_parameters().delay);
+}
+
+// A repair round fails if it loses the progress message or the report, and the next one then starts with the next turn.
+// The last round needs three times `reserve`, the one-way delay of the remaining hops.
+Duration get_max_turn_interval(Duration margin, Duration reserve, double loss) {
+  const double round_loss = 2 * std::clamp(loss, kMinLateTurnLoss, kMaxLateTurnLoss);
+  return scale_duration(margin - 3 * reserve, std::log(round_loss) / std::log(kLateTurnResidualLoss));
 }
 
 }  // namespace
@@ -215,10 +228,12 @@ size_t LinkSender::get_batch_limit(Instant now, const SendStream& stream, uint8_
   const DataRate rate = stream.get_feed().get_wire_rate() *
                         std::max(1.0, get_pacing_factor(margin, stream.get_feed().get_parameters().delay) / 8);
   Duration duration = follows_ticks() ? load_.interval * 3 / 2 : kLongestBatch;
-  // A turn of a slow feed costs more than its packets do, so a late worker has more capacity with fewer turns. But each
-  // repair round waits for one.
-  if (scheduler_.is_late() || scheduler_.has_lag(now))
-    duration = std::clamp((margin - slack_floor_) / 4, scheduler_.get_tick_period(), scheduler_.get_max_lag());
+  // A turn and its report cost as much as 30 to 200 packets do, so a late worker has more capacity with fewer turns.
+  if (scheduler_.is_late() || scheduler_.has_lag(now)) {
+    duration =
+        std::clamp(get_max_turn_interval(margin, stream.get_demand().reserve, paths_.get_path(path_index).get_loss()),
+                   scheduler_.get_tick_period(), scheduler_.get_max_lag());
+  }
   const auto feed_limit =
       static_cast<size_t>(rate.get_bytes(duration) / stream.get_next_epoch().get_mean_wire_size()) + 4;
   const size_t path_limit = catch_up_.limit_batch(paths_.get_batch_limit(path_index));
@@ -364,8 +379,7 @@ void LinkSender::protect_batch(Instant now, const SendStream& stream, const Batc
       return left->get_header().sequence < right->get_header().sequence;
     };
     const Packet* oldest = is_repair ? *std::min_element(part.begin(), part.end(), is_older) : part.front();
-    // The repair rounds of a late worker wait for turns, and take about twice as long.
-    const Duration margin = (batch.epoch->get_slot(*oldest) - now) / (scheduler_.is_late() ? 2 : 1);
+    const Duration margin = batch.epoch->get_slot(*oldest) - now;
     redundancy_.protect_packets(
         now, {.packets = part,
               .path_index = path_index,

@@ -153,7 +153,7 @@ void RedundancySender::schedule_copies(Instant now, const Transmission& transmis
     DelayedSend send{.path_index = ranking[policy_.bonding == BondingMode::kBackup ? 0 : copy % ranking.size()],
                      .is_small = transmission.packets.size() <= kMaxSmallPacketCount,
                      .awaits_batch = transmission.saves_sends,
-                     .expiry = now + transmission.time_left + batch_wait};
+                     .expiry = now + transmission.time_left};
     for (const Packet* packet : transmission.packets) send.packets.emplace_back(packet);
     delayed_sends_.emplace(now + std::max(batch_wait, spacing * static_cast<int64_t>(copy)), std::move(send));
   }
@@ -164,7 +164,7 @@ std::vector<PacketRef> RedundancySender::take_copies(Instant now, uint8_t path_i
   if (delayed_sends_.empty() || paths_.get_path(path_index).has_limited_credit(now)) return copies;
   std::erase_if(delayed_sends_, [&](const auto& entry) {
     const DelayedSend& send = entry.second;
-    const bool is_taken = send.awaits_batch && send.path_index == path_index &&
+    const bool is_taken = send.awaits_batch && send.path_index == path_index && now <= send.expiry &&
                           (send.is_small || !paths_.is_constrained()) &&
                           copies.size() + send.packets.size() <= max_count;
     if (is_taken) copies.insert(copies.end(), send.packets.begin(), send.packets.end());

@@ -62,7 +62,9 @@ void Scheduler::enqueue_link(Instant now, LinkSender& link) {
     return;
   }
   link.queue_key_.first = link.next_slot_ - link.slack_floor_;
-  if (link.is_paced_) {
+  // Every link of a late worker has a backlog, and most are paced. Preferring those would leave the others that far
+  // below the floor when the median reaches it.
+  if (link.is_paced_ && !is_late()) {
     // Its batches are small, and its rate limit does not let it make up for a wait behind the bursts of the others.
     link.queue_key_.first -= get_max_lag();
   } else if (now - loss_time_ < kLossMemory && !is_late()) {
@@ -79,6 +81,7 @@ void Scheduler::advance_queues(Instant now) {
   if (!policy_.is_last_hop || !is_late() || !(is_cut_ || is_overloaded())) return;
   while (!deadline_queue_.empty() && deadline_queue_.begin()->first.first <= now) {
     LinkSender* link = deadline_queue_.begin()->second;
+    if (link->next_slot_ - now > get_critical_margin(link->slack_floor_)) break;
     deadline_queue_.erase(deadline_queue_.begin());
     rank_queue_.emplace(std::pair(link->rank_, link->queue_key_.second), link);
   }

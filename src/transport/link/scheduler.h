@@ -33,9 +33,9 @@ class FeedProvider {
 
 // Links take turns of one batch. Served links go by the earliest deadline, so in a shortage all of them spend their
 // slack together, and nobody lacks a packet while anybody has time to spare. Links that have been shed are served too,
-// until that slack reaches its floor. There the subscriptions go by rank, so that the last ones bear whatever the
-// shedding has not removed. The time that remains goes to the links that have exceeded their allowance for
-// repairs and catch-up, and then to those that are not served.
+// until that slack reaches its floor. At the critical margin below it the subscriptions go by rank, so that the last
+// ones bear whatever the shedding has not removed. The time that remains goes to the links that have exceeded their
+// allowance for repairs and catch-up, and then to those that are not served.
 class Scheduler {
  public:
   Scheduler(FeedProvider& provider, uint64_t seed)
@@ -211,6 +211,8 @@ class Scheduler {
   // Returns the rate of the input, without `unserved_feeds`.
   DataRate measure_input(const absl::flat_hash_set<const Feed*>& unserved_feeds);
   void review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample);
+  // As WorkerLoad::starved_rank.
+  std::optional<ServiceRank> find_starved_rank(Instant now, const std::vector<LinkSender*>& links) const;
   void sample_loss(const std::vector<LinkSender*>& links);
   void probe_waiting_links(Instant now);
   // Lowers the demand for the feed of `entry` to what its streams still need.
@@ -263,7 +265,7 @@ class Scheduler {
 
   uint64_t last_link_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkSender*> links_;
-  // The subscriptions at the floor of a worker that lacks capacity.
+  // The subscriptions at the critical margin of a worker that lacks capacity.
   absl::btree_map<std::pair<ServiceRank, uint64_t>, LinkSender*> rank_queue_;
   std::optional<ServiceRank> starved_rank_;
   LinkQueue deadline_queue_;

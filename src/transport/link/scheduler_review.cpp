@@ -112,15 +112,10 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   if (sample.slack && policy_.is_last_hop) *sample.slack -= 2 * input_wait_;
   meter_.record_sample(now, sample);
   if (meter_.get_lag() > tick_period_ || meter_.is_at_floor()) lag_time_ = now;
-  // A link that is far below its floor and falls further, while it waits behind better ranks.
-  const auto starved = std::ranges::find_if(rank_queue_, [&](const auto& entry) {
-    const LinkSender& link = *entry.second;
-    return link.is_guaranteed_ && now - link.enqueue_time_ > tick_period_ / 2 &&
-           link.get_frontier() - now <= std::min(link.reviewed_margin_, link.slack_floor_ * 2 / 3);
-  });
+  // A report returns its link to the deadline queue.
+  advance_queues(now);
+  starved_rank_ = is_uplink_experiment_ ? std::nullopt : find_starved_rank(now, links);
   for (LinkSender* link : links) link->reviewed_margin_ = link->get_frontier() - now;
-  starved_rank_ =
-      starved != rank_queue_.end() && !is_uplink_experiment_ ? std::optional(starved->first.first) : std::nullopt;
   if (is_late())
     spdlog::trace("slack {:.0f} ms above the floor, lag {:.0f} ms, input wait {:.0f} ms, served fraction {:.2f}",
                   to_milliseconds(sample.slack.value_or(0s)), to_milliseconds(meter_.get_lag()),
@@ -130,6 +125,25 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
                       std::ranges::any_of(links_, [](const auto& entry) { return entry.second->is_shed_; });
   if (std::exchange(is_cut_, is_cut) == is_cut) return;
   for (LinkSender* link : links) requeue_link(now, *link);
+}
+
+// A link starves if it falls further below its critical margin, and gets no turn for a tick. As many of the last ranks
+// have to yield. The rank of a starved link is no measure: a keyframe or a burst of input delays good ranks too.
+std::optional<ServiceRank> Scheduler::find_starved_rank(Instant now, const std::vector<LinkSender*>& links) const {
+  const ptrdiff_t starved_count = std::ranges::count_if(rank_queue_, [&](const auto& entry) {
+    const LinkSender& link = *entry.second;
+    return link.is_guaranteed_ && now - link.enqueue_time_ > tick_period_ &&
+           link.get_frontier() - now <= std::min(link.reviewed_margin_, get_critical_margin(link.slack_floor_));
+  });
+  if (starved_count == 0) return std::nullopt;
+  std::vector<ServiceRank> ranks;
+  for (const LinkSender* link : links) {
+    if (link->is_guaranteed_) ranks.push_back(link->rank_);
+  }
+  if (ranks.empty()) return std::nullopt;
+  const auto first_shed = ranks.end() - std::min(starved_count, std::ssize(ranks));
+  std::ranges::nth_element(ranks, first_shed);
+  return *first_shed;
 }
 
 void Scheduler::set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time) {

@@ -81,6 +81,10 @@ constexpr Duration get_slack_floor(Duration delay, Duration reserve) {
   return std::clamp<Duration>(reserve + 3 * (2 * reserve + get_edge_tick_period(delay)), delay / 4, delay / 2);
 }
 
+// The margin down to which the links of a worker share a deficit. The range from `floor` down to it absorbs keyframes,
+// bursts of input, and the time until a cut takes effect.
+constexpr Duration get_critical_margin(Duration floor) { return floor * 2 / 3; }
+
 // What a receiver asks for in place of its idle interval once a probe is overdue.
 constexpr Duration get_fast_probe_interval(Duration delay) { return get_failure_timeout(delay) / 4; }
 

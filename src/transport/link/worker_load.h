@@ -25,10 +25,11 @@ struct WorkerLoad {
   // While a lack of capacity costs it slack: the fraction of its guaranteed load that it can serve. Below 1 it is
   // overloaded.
   double served_fraction = kNotMeasured;
-  bool is_uplink_limited = false;           // The cause of the overload is not CPU time.
-  double feed_cost = 0;                     // In that load, a feed counts as this many of its streams.
-  bool has_lag = false;                     // The lack of capacity has cost the links slack.
-  std::optional<ServiceRank> starved_rank;  // The best one of the guaranteed links that get no turn at the floor.
+  bool is_uplink_limited = false;  // The cause of the overload is not CPU time.
+  double feed_cost = 0;            // In that load, a feed counts as this many of its streams.
+  bool has_lag = false;            // The lack of capacity has cost the links slack.
+  // While guaranteed links fall further below their critical margin: the first rank to shed.
+  std::optional<ServiceRank> starved_rank;
   // The served links have no more slack to spend, or have had none since the current shedding began.
   bool is_at_floor = false;
   // What the node has recently sent, as a multiple of its guaranteed load. Above 1 while links catch up.

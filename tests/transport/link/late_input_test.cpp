@@ -61,6 +61,20 @@ TEST_F(LateInputTest, ADeadUpstreamIsNoticedWhileTheInputStaysLate) {
   EXPECT_TRUE(upstream.get_state(now, feed).is_down);
 }
 
+TEST_F(LateInputTest, TheMarginOfARequestCountsFromItsArrival) {
+  constexpr Duration kInputWait = 300ms;
+  LinkReport report = make_report();
+  report.entries.front().epochs.clear();
+  report.entries.front().margin = 1400ms;
+  report.echo.reset();
+  const Instant first_slot = now + report.entries.front().margin;
+  now += kInputWait;
+  scheduler.record_input_wait(now, kInputWait);
+  receive_report(add_downstream(true), report);
+  EXPECT_LE(feed.demand.first_slot, first_slot);
+  EXPECT_GT(feed.demand.first_slot, first_slot - kInputWait / 2);
+}
+
 TEST_F(LateInputTest, AQueryGetsFrequentProbesOnlyAtFirst) {
   Downstream& peer = add_downstream(true);
   EXPECT_GT(count_answers(peer, 0s), 10);
