@@ -238,9 +238,9 @@ Being late never increases the work per packet, or the number of messages, beyon
 | Catch-up starves nobody | A link may send 1.25 times its feeds' rate. Beyond that it gets only the time that the others leave, and links that are not served get what remains |
 | A shortage spends the delay first | Links take turns by the earliest deadline, which is the slot of their next packet less their *floor*: three repair rounds on the remaining hops, from a quarter to half of the delay. On an uplink whose rate is only [measured](admission-rules.md#measured-uplink), it is half |
 | An edge's input and output lag together | While its output lags for lack of CPU time, its requests ask the gateway to keep each packet until four ticks before the edge can send it |
-| A late worker needs fewer turns | Its batches span up to four ticks, and one tick near the floor |
+| A late worker needs fewer turns | Its batches span one to four ticks: the margin divided by five repair rounds, or by seven at 3% loss |
 | The kernel drops no batch | A link whose route has no room in the host's queue keeps its packets, and that wait counts as a shortage of the uplink |
-| A longer one hits few peers | At the floor, [shed](admission-rules.md#overload) subscriptions lose their service, and the others go by priority and admission time. The best one that then starves is shed with all behind it |
+| A longer one hits few peers | At the floor, [shed](admission-rules.md#overload) subscriptions lose their service. At two thirds of it the others go by priority and admission time, and as many of the last ones are shed as then starve |
 | A full uplink hits no peer alone | While its links lose packets, a worker shuffles their order in each tick |
 | A slow worker is not taken for a dead one | A link that gets no turn for a tick gets a progress message, with up to 20 packets if it is served. Relays, and subscribers that lag or have no guarantee, see `kOverloaded` in it |
 | A subscriber that waits costs less than one that is served | With a delay above 1.5 s, such a message from an edge that lacks CPU time announces a longer interval: four ticks, or 2 s for a link without a guarantee that gets no media. The subscriber's failure timeout grows by 1.5 such intervals. A shed subscriber dials no edge while the region has no room |

@@ -33,6 +33,8 @@ outputs shared about 1.5 threads, and each output compared all 504 packets. The 
 
 ## Decisions
 
+[shedding-at-the-floor.md](shedding-at-the-floor.md) has since changed the rank order, the starved cut, the batches and the copies at the floor.
+
 **Shedding has two stages.** After four ticks of lag a node marks what does not fit. Marked subscriptions are asked to move, and
 know the reason of a gap, but are served like the others. Only at the floor do they lose their service. Marking early costs nothing,
 so a single slow edge still loses its load to its siblings as soon as before.
@@ -94,7 +96,7 @@ Raising the limit while links are cut, together with ignoring a starved link abo
 
 ## Fixed seeds that became expected failures
 
-- `joins-on-slow-gateways/1000001`: a lagging gateway opens a feed too slowly. 1 of 22 seeds fails, and none at 7e57dec.
+- `joins-on-slow-gateways/1000001`: a lagging gateway opened a feed too late. [It is fixed](bugs/late-gateway-opens-feed-late.md).
 - `one-chain-narrow/1000002`: the known defect of the search, on another seed. 1 of 24 seeds fails at 7e57dec too. That seed passes since a change of the messages redrew its losses; the defect is not fixed.
 - `uplink-shortage/1000002`: two subscriptions resume late, because each displaces one that has just resumed on an edge
   whose limit is rising. 3 of 44 seeds fail, and 0 of 22 at 7e57dec. Forbidding displacement for 1 s after a rise fixed

@@ -73,7 +73,8 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
 
   // Shedding does not remove the input that waits, and each second of it costs the same slack as those before.
   const double loss_rate = std::min(to_seconds(lag_) / to_seconds(now - busy_since_), 0.9);
-  const Duration pending_loss = scale_duration(sample.input_wait, loss_rate / (1 - loss_rate));
+  const Duration pending_loss =
+      sample.is_input_held_upstream ? 0s : scale_duration(sample.input_wait, loss_rate / (1 - loss_rate));
   if (sample.slack) is_at_floor_ = *sample.slack <= pending_loss;
   is_uplink_limited_ = 2 * sum.uplink_seconds > sum.seconds;
   const double feed_cost = is_uplink_limited_ ? 0 : sample.feed_cost;

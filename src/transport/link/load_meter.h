@@ -36,6 +36,8 @@ class LoadMeter {
     std::optional<Duration> slack;
     Duration max_lag{};     // How much slack a busy period may cost without an overload.
     Duration input_wait{};  // Of the oldest unread datagram.
+    // A backlog of input waits at the upstream, so what waits in the socket is only a burst.
+    bool is_input_held_upstream = false;
   };
 
   void record_poll(Instant now, Backlog backlog, Duration tick_period);

@@ -108,6 +108,7 @@ void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links,
   sample.feed_cost = feed_cost_;
   sample.max_lag = get_max_lag();
   sample.input_wait = input_wait_;
+  sample.is_input_held_upstream = policy_.is_last_hop;
   // The reports of an edge's subscribers wait with the input, in every repair round.
   if (sample.slack && policy_.is_last_hop) *sample.slack -= 2 * input_wait_;
   meter_.record_sample(now, sample);

@@ -72,6 +72,15 @@ TEST_F(LoadMeterTest, InputThatWaitsCountsAgainstTheSlack) {
   EXPECT_TRUE(meter_.is_at_floor());
 }
 
+TEST_F(LoadMeterTest, InputThatIsHeldUpstreamDoesNotAdvanceTheFloor) {
+  sample_.is_input_held_upstream = true;
+  input_fraction_ = 0.5;
+  run_for(3400ms, Backlog::kCpu, 0.5);
+  EXPECT_FALSE(meter_.is_at_floor());
+  run_for(301ms, Backlog::kCpu, 0.5);
+  EXPECT_TRUE(meter_.is_at_floor());
+}
+
 TEST_F(LoadMeterTest, NeitherAStallNorItsCatchUpIsAnOverload) {
   run_for(10ms, Backlog::kCpu, 1);
   now_ += 2s;
