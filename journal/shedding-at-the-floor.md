@@ -22,7 +22,7 @@ So the first estimate was right, and so was the last. The excess arose in the tw
 |---|---|---|
 | All links spend their slack together | A paced link goes four ticks earlier, and on a late worker every link with a large margin is paced. The quartiles were 410 ms apart, so the slowest links starved when the median reached the floor | A late worker goes by deadline alone. The quartiles are about 100 ms apart |
 | A brief deficit is shared | Rank order began at the floor. It puts a deficit of 15% for 0.2 s on 15% of the links, which lose 0.2 s each and count as starved | It begins at two thirds of the floor, the *critical margin* |
-| A cut is as large as the deficit | One starved link shed every rank behind it. A burst of input lets any link wait for half a tick, and successive reviews cut up to 90% | As many of the last ranks are shed as links starve |
+| A cut is as large as the deficit | One starved link shed every rank behind it. A burst of input lets any link wait for half a tick, and successive reviews cut up to 90% | As many of the last ranks are shed as links get no turn for a tick |
 | The work per packet does not rise | A late worker halved its margins, so copies began at 1,120 ms and parity at 440 ms. But a repair has the earliest deadline, and does not wait for a turn | The true margin counts |
 | The same | Batches shrank to one tick from 345 ms above the floor | Their length is the margin divided by the rounds that the loss of messages calls for: five at 1% loss, seven at 3% |
 | Nobody is suspended while there is slack | An edge extrapolated the wait of its input up to ninefold, as a gateway has to, and cut with most of its slack left | An edge's backlog waits at the gateway, so its wait is not extrapolated |

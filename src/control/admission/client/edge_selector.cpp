@@ -49,10 +49,12 @@ class Selector final : public EdgeSelector {
   void receive_message(Instant now, PeerId peer, Bytes message) override {
     if (EdgeSession* session = pool_.find_session(peer)) {
       std::optional<ClaimReply> reply = decode_message<ClaimReply>(message);
+      const bool is_replaced = reply && reply->is_replaced;
       if (!reply || !pool_.apply_reply(now, *session, std::move(*reply), random_)) return;
       edge_silence_start_ = now;
       if (session->is_saturated) pause_.record_overload(now, session->contact.name);
       handle_claim_reply(now, *session);
+      if (is_replaced) complete_move();
     } else if (std::optional<PlacementReply> reply = directory_.receive_reply(now, peer, message)) {
       handle_placement(now, std::move(*reply));
     }
@@ -170,6 +172,13 @@ class Selector final : public EdgeSelector {
       pool_.close_session(now, session);
       search_.add_candidates(now, {});
     }
+  }
+
+  // The primary edge has learnt that the move was granted, and serves the subscription no longer. The new edge's own
+  // replies may all be lost on its full uplink.
+  void complete_move() {
+    const auto is_moving = [](const EdgeSession& session) { return session.kind == ClaimKind::kMove; };
+    if (EdgeSession* target = pool_.find_session(1, is_moving)) pool_.move_to_front(*target);
   }
 
   void reconcile(Instant now) {
