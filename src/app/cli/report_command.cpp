@@ -68,6 +68,7 @@ Result<std::string> fetch_records(const NodeConfig& node, const RecordQuery& que
                              {"to", format_unix_seconds(ceil<std::chrono::milliseconds>(query.to))},
                              {"client", query.client},
                              {"feed", query.feed},
+                             {"region", query.region},
                              {"final", query.needs_final_totals ? "1" : "0"}},
                             kReadTimeout);
   });
@@ -79,12 +80,14 @@ struct Answer {
   std::map<std::string, WallTime> activity_ends;  // By region.
 };
 
-// Archives have the history, and each region's gateways the newest counts. Returns the answers that are intact.
-std::vector<Answer> collect_records(const NetworkConfig& config, const RecordQuery& query, Ledger& ledger) {
+// Returns the answers that are intact. With `is_regional`, each gateway sends only what its own region has recorded.
+std::vector<Answer> collect_records(const std::vector<const NodeConfig*>& nodes, const RecordQuery& query,
+                                    bool is_regional, Ledger& ledger) {
   std::vector<std::pair<const NodeConfig*, std::future<Result<std::string>>>> requests;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role == Role::kArchive || node.role == Role::kGateway)
-      requests.emplace_back(&node, std::async(std::launch::async, fetch_records, node, query));
+  for (const NodeConfig* node : nodes) {
+    RecordQuery node_query = query;
+    if (is_regional && node->role == Role::kGateway) node_query.region = node->region;
+    requests.emplace_back(node, std::async(std::launch::async, fetch_records, *node, node_query));
   }
   std::vector<Answer> answers;
   for (auto& [node, request] : requests) {
@@ -162,13 +165,27 @@ ExitStatus run_report(const ReportArguments& arguments) {
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Ledger ledger;
-  std::vector<Answer> answers = collect_records(*config, *query, ledger);
+  std::vector<const NodeConfig*> nodes;
+  for (const NodeConfig& node : config->nodes) {
+    if (node.role == Role::kArchive || node.role == Role::kGateway) nodes.push_back(&node);
+  }
+  // Archives have the history, and each region's gateways the newest counts.
+  const bool has_archive = std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
+  std::vector<Answer> answers = collect_records(nodes, *query, has_archive, ledger);
   if (answers.empty() && ledger.get_size() == 0) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
   const WallTime covered_time = assess_answers(*config, *query, answers);
-  const std::vector<Record> records = ledger.select_records(*query);
+  std::vector<Record> records = ledger.select_records(*query);
+  // What the archives lack may be among the gateways' copies of other regions' records.
+  if (has_archive && find_complete_time(records, *query, covered_time) < query->to) {
+    std::erase_if(nodes, [&](const NodeConfig* node) {
+      return node->role != Role::kGateway || std::ranges::count(answers, node, &Answer::node) == 0;
+    });
+    collect_records(nodes, *query, false, ledger);
+    records = ledger.select_records(*query);
+  }
   json report = create_delivery_report(*config, records, *query, read_wall_clock());
   add_complete_time(report, records, *query, covered_time);
   report["sources"] = json::array();

@@ -115,7 +115,10 @@ Response create_record_response(const AdminOptions& options, MHD_Connection* con
     *time = WallTime{std::llround(seconds * 1000) * 1ms};
   }
   MHD_set_connection_option(connection, MHD_CONNECTION_OPTION_TIMEOUT, kRecordTimeoutSeconds);
-  if (path == "/records") return {MHD_HTTP_OK, "application/octet-stream", "", options.encode_records(query)};
+  if (path == "/records") {
+    query.region = get_parameter("region");
+    return {MHD_HTTP_OK, "application/octet-stream", "", options.encode_records(query)};
+  }
   RowSelection selection{kMaxReportRowCount};
   for (const auto& [name, offset] :
        {std::pair{"gap_offset", &selection.gap_offset}, {"event_offset", &selection.event_offset}}) {

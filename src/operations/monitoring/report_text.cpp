@@ -90,19 +90,25 @@ std::string format_report_text(const json& report) {
 }
 
 std::string format_report_csv(const json& report) {
-  std::vector<std::string> keys{
-      "client",         "feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets",
-      "released_bytes", "gaps", "gap_packets",   "gap_seconds",    "availability"};
+  constexpr std::array kTotalKeys{"feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets", "released_bytes", "gaps", "gap_packets", "gap_seconds", "availability"};
+  std::vector<std::string> keys{"client"};
+  keys.insert(keys.end(), kTotalKeys.begin(), kTotalKeys.end());
   for (const Outcome cause : kGapCauses) keys.push_back(fmt::format("{}_gap_seconds", get_outcome_name(cause)));
   keys.insert(keys.end(), {"unknown_seconds", "provisional", "complete_until"});
   std::string text = fmt::format("{}\r\n", fmt::join(keys, ","));
-  for (json& row : list_rows(report)) {
-    for (const auto& cause : row.at("gap_seconds_by_cause").items()) row[cause.key() + "_gap_seconds"] = cause.value();
-    row["complete_until"] = report.value("complete_until", json());
-    std::vector<std::string> fields;
-    fields.reserve(keys.size());
-    for (const std::string& key : keys) fields.push_back(format_csv_field(row.at(key)));
-    text += fmt::format("{}\r\n", fmt::join(fields, ","));
+  const std::string complete_until = format_csv_field(report.value("complete_until", json()));
+  // It reads the rows in place, because a copy of 50,000 costs more than their text.
+  for (const json& client : report.at("clients")) {
+    const std::string name = format_csv_field(client.at("client"));
+    for (const json& row : client.at("feeds")) {
+      const auto append_field = [&](const json& value) { text.append(",").append(format_csv_field(value)); };
+      text += name;
+      for (const char* key : kTotalKeys) append_field(row.at(key));
+      for (const Outcome cause : kGapCauses) append_field(row.at("gap_seconds_by_cause").at(get_outcome_name(cause)));
+      append_field(row.at("unknown_seconds"));
+      append_field(row.at("provisional"));
+      text.append(",").append(complete_until).append("\r\n");
+    }
   }
   return text;
 }

@@ -191,8 +191,10 @@ struct RecordQuery {
   std::string client;
   std::string feed;
   bool needs_final_totals = false;  // Subscribers are to close the spans that contain `to`.
+  std::string region{};  // Unless it is empty, other regions' subscriptions and evidence are left out.
 
   bool matches(const Record& record) const {
+    if (!region.empty() && region != record.region && (!record.is_event() || record.is_evidence())) return false;
     // The neighbours of an unreported interval, and the event that explains a gap, may lie outside the period.
     if (record.get_end() + kMaxSilence < from || record.start - kMaxSilence > to) return false;
     return record.is_event() ||
