@@ -40,7 +40,7 @@ queue that drains gives the same samples and needs the opposite reaction, so onl
 |---|---|
 | Trust the wall clocks whenever the round trip allows their offset | Not built. With clocks wrong by up to 2 s and a 180 ms chain, 4.5% of the subscribers would be off by up to 90 ms (computed) |
 | Keep an offset that another path confirms | Built. Needs no clock, but does not cover one path, or a change of all |
-| Keep an offset that agrees with the wall clocks within 3 ms | Built. A wrong clock is rarely that close |
+| Keep an offset that agrees with the wall clocks within 3 ms | Built. A wrong clock is rarely that close [for 5 s](bugs/wall-clock-holds-a-passing-estimate.md) |
 | Clamp to the kernels' error bounds | Built. The only one that corrects a first estimate. A time service that understates its error is believed, up to half a round trip |
 
 The scenario now has a largest error of 1.7 ms in three seeds. The clamp has run only in the simulator and in unit tests: the

@@ -275,7 +275,7 @@ Round trips cannot tell a queue that has drained from a direction that has becom
 | Evidence | Effect |
 |---|---|
 | The round trip was steady and without loss for the last 3 s, in samples that span at least 1 s, or another path still agrees with the offset | A path whose round trip gets shorter does not move it |
-| The offset is within 3 ms of the two hosts' wall clocks | A measurement that jumps away from them does not move it |
+| The offset has been within 3 ms of the two hosts' wall clocks for 5 s | A measurement that jumps away from them does not move it |
 | After a steady round trip has become shorter, the new midpoint is within 3 ms of the wall clocks | It was a queue, and the offset is corrected |
 | The kernels of the publisher and of this host report synchronized clocks (`adjtimex`) | The offset stays within the sum of their error bounds, unless the round trip refutes them |
 

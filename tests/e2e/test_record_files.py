@@ -180,6 +180,22 @@ def test_a_report_from_one_archive_has_the_running_totals_of_another_region(netw
     assert report["clients"][0]["released_bytes"] >= released_bytes - 25 * PACKET_BYTES
 
 
+def test_a_report_fetches_copies_of_another_region_when_no_archive_has_them(network: LocalNetwork, live_feed) -> None:
+    names = [name for name, node in network.get_nodes().items() if node["role"] != "archive"]
+    network.start_nodes(*names)
+    live_feed.start()
+    wait_until(lambda: json.loads(network.fetch_admin_page("gateway-east", "/report"))["clients"], "east has a copy")
+    [client] = json.loads(network.fetch_admin_page("gateway-east", "/report"))["clients"]
+    for region, has_client in [("west", True), ("east", False)]:
+        with socket.create_connection(network.get_nodes()["gateway-east"]["admin_address"].split(":")) as connection:
+            connection.sendall(f"GET /records?region={region} HTTP/1.0\r\n\r\n".encode())
+            response = connection.makefile("rb").read()
+        assert b" 200 " in response[:16] and (client["client"].encode() in response) == has_client
+    network.stop_process("gateway-west", signal.SIGKILL)
+    report = read_report(network, expected_status=1)
+    assert report["sources"] == ["gateway-east"] and report["clients"][0]["client"] == client["client"]
+
+
 # With one packet, the region crashes before it has noticed the loss of the archives.
 @pytest.mark.parametrize(
     "packet_count, has_spools, has_witnesses",

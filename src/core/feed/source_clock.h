@@ -14,8 +14,8 @@ inline constexpr Duration kClockAgreementThreshold = 3ms;
 // continuous, and only the later changes of the measurement, which are drift, are followed.
 //
 // No measurement can tell a queue that existed from the start from a direction that became shorter. The clocks of the
-// publisher's host and of this one can: they confirm an estimate that agrees with them, and they bound it if both are
-// synchronized and the measurement does not refute them.
+// publisher's host and of this one can: they confirm an estimate that has agreed with them for some time, and they
+// bound it if both are synchronized and the measurement does not refute them.
 class SourceClock {
  public:
   SourceClock(Duration offset, Duration round_trip)
@@ -37,6 +37,7 @@ class SourceClock {
   Duration best_round_trip_;
   Duration last_round_trip_;
   Instant update_time_ = kLongAgo;
+  Instant agreement_start_ = kNever;  // Since when estimate_ has agreed with the wall clocks.
   bool is_slewing_ = false;
 };
 

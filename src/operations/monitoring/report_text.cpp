@@ -90,7 +90,9 @@ std::string format_report_text(const json& report) {
 }
 
 std::string format_report_csv(const json& report) {
-  constexpr std::array kTotalKeys{"feed", "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets", "released_bytes", "gaps", "gap_packets", "gap_seconds", "availability"};
+  constexpr std::array kTotalKeys{
+      "feed",           "subscriptions", "on_air_seconds", "off_air_seconds", "released_packets",
+      "released_bytes", "gaps",          "gap_packets",    "gap_seconds",     "availability"};
   std::vector<std::string> keys{"client"};
   keys.insert(keys.end(), kTotalKeys.begin(), kTotalKeys.end());
   for (const Outcome cause : kGapCauses) keys.push_back(fmt::format("{}_gap_seconds", get_outcome_name(cause)));

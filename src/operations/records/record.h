@@ -191,7 +191,7 @@ struct RecordQuery {
   std::string client;
   std::string feed;
   bool needs_final_totals = false;  // Subscribers are to close the spans that contain `to`.
-  std::string region{};  // Unless it is empty, other regions' subscriptions and evidence are left out.
+  std::string region{};             // Unless it is empty, other regions' subscriptions and evidence are left out.
 
   bool matches(const Record& record) const {
     if (!region.empty() && region != record.region && (!record.is_event() || record.is_evidence())) return false;

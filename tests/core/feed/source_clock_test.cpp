@@ -49,9 +49,22 @@ TEST_F(SourceClockTest, NeverKeepsAKnownErrorAboveHalfTheTolerance) {
 }
 
 TEST_F(SourceClockTest, KeepsAnOffsetThatTheWallClocksConfirmWhenOneDirectionGetsShorter) {
-  clock.update(Instant{1s}, 975ms, 100ms, {1001ms});
-  clock.update(Instant{2s}, 975ms, 99ms, {1001ms});
+  clock.update(Instant{1s}, 1000ms, 150ms, {1001ms});
+  clock.update(Instant{6s}, 975ms, 100ms, {1001ms});
+  clock.update(Instant{7s}, 975ms, 99ms, {1001ms});
   EXPECT_EQ(clock.get_offset(), 1000ms);
+}
+
+// The first estimate is 64 ms off, and its queue drains within 4 s.
+TEST(SourceClock, NoWrongWallClockHoldsAnEstimateThatPassesIt) {
+  for (Duration wall_error = 5ms; wall_error < 70ms; wall_error += 1ms) {
+    SourceClock clock(936ms, 278ms);
+    for (int step = 0; step <= 16; ++step) {
+      const Duration queue_delay = 128ms - step * 8ms;
+      clock.update(Instant{step * 250ms}, 1000ms - queue_delay / 2, 150ms + queue_delay, {1000ms - wall_error});
+    }
+    EXPECT_EQ(clock.get_offset(), 1000ms) << to_milliseconds(wall_error);
+  }
 }
 
 TEST_F(SourceClockTest, BoundsABiasedFirstEstimateBySynchronizedWallClocks) {
