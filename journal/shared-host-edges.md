@@ -50,6 +50,8 @@ two. The ticks themselves stay exact, because two lost ticks have to fit into th
 | Most subscriptions suspended | 43 / 38% | 15 / 13% |
 | Missed of 2.79 million | 12,421 / 10,940 | 8,966 / 9,444 |
 
+With all changes, the copy of the whole scenario passed its one run, with 0 of 5,093,634 packets missed.
+
 At full size, both available hosts were short of CPU time. With 21% steal, one run of these changes without the last one admitted 9,955 of 15,000 subscriptions, missed 6,490 of
 23.4 million packets, and suspended 0.8%. With about 35%, two runs with only the wake-ups and huge pages suspended everybody. No run on a quiet host has confirmed the changes.
 
