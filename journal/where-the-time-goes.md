@@ -69,3 +69,46 @@ The kernel's time is nearly all sending in edges and `subscribe`, and receiving 
 
 The machines are busy, so each needs less to do. Admission stops at about 26 of the 32 cores, and the crash takes the rest, so the whole surge needs about a fifth less
 CPU time. Edges and the load generator take 73% of it.
+
+## At `58eb2245`
+
+After [the changes](surge-speed.md), on a guest of the same kind. The runs alternated with the same commit without them. The last column is the time that the host withheld from the vCPUs.
+
+| Scenario | Changes | Admitted | Missed | Packets checked | Answer, ms: median / slowest 1% | First keyframe, ms | Release error, ms | CPU s | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `site-surge` | Without | 13,309 | 114,763 | 1,152,482,804 | 0 / 463 | 1,335 / 16,384 | 0.6 / 2.8 | 1,178 | 13 |
+| | With (Cores) | 14,950 | 808,139 | 1,226,151,271 | 0 / 434 | 1,540 / 4,719 | 0.6 / 2.6 | 1,100 | 1 |
+| | Without | 12,825 | 582,658 | 1,121,278,465 | 0 / 389 | 1,311 / 13,107 | 0.6 / 2.7 | 1,153 | Up to 21 |
+| | With (Machines) | 14,181 | 2,437,339 | 1,194,027,868 | 0 / 436 | 1,425 / 6,062 | 0.6 / 2.8 | 1,154 | 32 |
+| | With, under `perf` (Activities) | 13,932 | 830,811 | 1,184,314,057 | 0 / 416 | 1,491 / 10,945 | 0.6 / 2.8 | 1,124 | 21 |
+| `full-surge` | Without | 5,183 | 0 | 558,008,845 | 118 / 453 | 2,490 / 22,938 | 0.6 / 2.3 | 1,216 | Up to 21 |
+| | With | 5,837 | 0 | 628,783,753 | 121 / 449 | 2,507 / 22,807 | 0.6 / 2.3 | 1,187 | 5 |
+
+**`site-surge` still fails. It admits more, and misses more after its faults.** On a third guest, whose host withheld 168 to 719 s per run, both versions missed 43 to 546 million packets.
+
+The limit of the second run, counted as above, is 308 s: 591 million datagrams at 399 + 23 ns, and a hash of 556 ns. **It took 3.6 times the limit.**
+
+| Phase | Half of the nodes, s | 90% | Last | The last one, and why | Edges: half / last |
+|---|---|---|---|---|---|
+| Start-up, 3.0 s | 1.0 | 1.0 | 1.0 | | |
+| Steady, 8 s | 0.54 | 2.09 | 2.64 | A gateway, with more work: ran 2.17, waited 0.47 | 1.72 / 1.83 |
+| Surge, 30 s | 2.53 | 14.63 | 15.61 | An edge: ran 9.60, waited 6.00 | 14.93 / 15.61 |
+| Peak, 2 s | 0.20 | 1.30 | 1.43 | An edge: ran 0.78, waited 0.65 | 1.31 / 1.43 |
+| Faults, 10 s | 2.10 | 9.14 | 9.61 | A sibling of the crashed edge, mostly waiting for others: ran 4.70, waited 4.91 | 9.30 / 9.61 |
+
+Cores in user space / in the kernel / waiting for a core. Waiting for a disk stayed below 0.05.
+
+| Role | Steady | Surge | Peak | Faults | At the peak, % in own code / cryptography / sending / receiving / other kernel |
+|---|---|---|---|---|---|
+| Publishers | 0.5 / 0.3 / 1.3 | 0.6 / 0.3 / 2.9 | 0.5 / 0.3 / 2.7 | 0.6 / 0.3 / 7.7 | 51 / 14 / 12 / 2 / 22 |
+| Ingests | 0.4 / 0.3 / 0.9 | 0.4 / 0.3 / 1.8 | 0.4 / 0.3 / 1.5 | 0.4 / 0.3 / 4.0 | 35 / 19 / 22 / 18 / 6 |
+| Gateways | 1.3 / 0.6 / 0.6 | 1.7 / 0.7 / 1.9 | 1.4 / 0.7 / 1.7 | 2.0 / 0.9 / 4.1 | 43 / 26 / 20 / 6 / 4 |
+| Edges | 1.7 / 1.4 / 1.4 | 3.1 / 4.3 / 4.1 | 3.6 / 6.1 / 5.8 | 4.5 / 6.4 / 11.8 | 27 / 13 / 51 / 3 / 5 |
+| `subscribe` processes | 0.1 / 0.1 / 0 | 0.3 / 0.1 / 0 | 0.3 / 0.2 / 0 | 0.4 / 0.2 / 0 | 33 / 19 / 39 / 4 / 5 |
+| Load generator | 2.0 / 0.9 / 0 | 5.3 / 2.8 / 0 | 7.0 / 3.8 / 0 | 8.2 / 4.6 / 0 | 56 / 8 / 4 / 29 / 4 |
+| Emulator | 0.2 / 0.6 / 0 | 0.2 / 0.7 / 0 | 0.2 / 0.7 / 0 | 0.2 / 0.8 / 0 | 26 / 0 / 44 / 21 / 9 |
+| The lab's check of the `subscribe` processes | 0.1 / 0.1 / 0.1 | 0.1 / 0.1 / 0.3 | 0.1 / 0.1 / 0.3 | 0.1 / 0.2 / 0.5 | 38 / 0 / 0 / 44 / 18 |
+| All | 6.2 / 4.2 / 4.3 | 11.6 / 9.4 / 11.0 | 13.5 / 12.3 / 12.0 | 16.4 / 13.7 / 28.2 | |
+
+Admission has spent the gain on more subscriptions, so the peak is still at 26 cores. It keeps 15% of a shared host free, and the faults take 17% more than the peak: 4.3 cores, of which 2.0 are the load
+generator's. All nine edges then wait for cores, in every region, and some suspend subscriptions. With fewer copies of the feeds, the crashed edge's siblings also have more feeds to open, whose share in this was not measured.
