@@ -239,7 +239,7 @@ seeds, and ten seeds of every [family](#scenario-families). That takes about 13 
 The sweep rarely impairs several relays of one tier at once, or fills its paths. `bench/scenario_families.py` generates
 such scenarios in four families of its own, in `takeovers` and `slow-uplinks` of `bench/venue_families.py`, and in the 30 of `bench/generate_faults.py`. Those have delays of 0.5 to 8 s,
 and `bench/path_health.py`, which shares no code with the lab, checks that each packet has a healthy path. `--help` lists
-the families. `cpu-shortages` serves to compare two versions: about a sixth of its seeds fail, so it is not part of `all`.
+the families. `cpu-shortages` serves to compare two versions: about a fifth of its seeds fail, so it is not part of `all`.
 
 ```
 bench/scenario_families.py impaired-edges --first 0 --count 210

@@ -44,6 +44,18 @@ So the first estimate was right, and so was the last. The excess arose in the tw
 
 Without deadline order, the other changes made 3 of 20 seeds of `small-cpu-shortage` miss packets, against 1 before. With it none did, and 30 to 36% were suspended in place of 30 to 46%.
 
+49e4112d passed the whole scenario in four runs of four, with 45.8, 42.4, 41.5 and 47.1% suspended, and 0 of 245 million packets missed in each. The margin to the limit of 50% is small.
+
+These simulations use seeds from 7000, which guided no change. The newer commit also has unrelated changes.
+
+| Scenario | 73aa9f17 | 49e4112d |
+|---|---|---|
+| `cpu-shortages`, edges: failed; packets missed of 27.4 million | 29 of 94; 21,398 | 17 of 94; 11,002 |
+| The same with an edge's crash, of 8.1 million | 11 of 21; 22,290 | 13 of 21; 20,259 |
+| `cpu-shortages`, gateways, of 12.2 million | 2 of 35; 1,848 | 1 of 35; 1,845 |
+| `small-edge-deficit`, of 20.7 million | 5 of 36; 3,288 | 0 of 36; 0 |
+| `small-cpu-shortage`, most suspended in 12 seeds | 33 to 40% | 30 to 33% |
+
 ## Why a fifth of the CPU time costs over a third of the subscriptions
 
 An edge still receives all of its feeds, because the oldest subscriptions cover them. Fitting the counters gives a cost of 6 to 15 sent packets for a received one, and of 30 to 200 for a batch
@@ -54,9 +66,10 @@ with its report. Input is then a fifth to a third of the work, so a deficit of 2
 - That the shed subscribers' messages were the cost after the cut. Control datagrams did not rise. What rises is the input, which has been held at four fifths of its rate until then.
 - That copies were the main cause. Without any, the edges still shed 54%.
 - That a busy period must not end while the edge holds its input back. One idle poll does reset the measurement, but preventing that failed 15 of 69 seeds of `cpu-shortages` against 14.
+- That copies could keep their expiry once the margin was no longer halved. They then left up to 32 ms after their slots in `small-slow-hosts`.
 
 ## Not solved
 
 - Nobody resumes until the served links have regained their slack, which takes 5 s. Resuming at the floor cost packets in `slack-scheduler.md`.
 - With a delay of 1.5 s, an edge whose input is over half of its work can shed everybody for 2 s. Its subscribers then resume at a keyframe, which can be later than two delays after the shortage.
-- The crash of an edge during a shortage costs packets in about half of the simulations.
+- The crash of an edge during a shortage costs packets in 13 of 21 simulations.
