@@ -60,6 +60,8 @@ class DeliveryReporter final : public SuspensionListener {
   void note_lateness(Instant now, Duration lateness) {
     if (lateness > feed_.get_parameters().delay / 5) stall_time_ = now;
   }
+  // The site withholds the feed, because its host lacks CPU time.
+  void note_host_shortage(Instant now) { stall_time_ = now; }
   // Call it for each established link to an edge, before each call of poll.
   void note_link(Instant now, const FeedSource& link, bool is_current);
   // Call it several times a second from the acceptance on. Returns a message for the current edge, or for any edge if

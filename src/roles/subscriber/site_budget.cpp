@@ -217,7 +217,8 @@ void SiteBudget::review(Instant now, Duration delay) {
     round_trip = std::max(round_trip, entry.usage.round_trip);
   }
   const size_t host_limit = host_.update_limit(now, feeds.size());
-  for (; feeds.size() > host_limit; feeds.pop_back()) feeds.back()->decision = {.service = Service::kNone};
+  for (; feeds.size() > host_limit; feeds.pop_back())
+    feeds.back()->decision = {.service = Service::kNone, .is_host_short = true};
   measure_capacity(now, feeds, round_trip, delay);
   locate_bottleneck(now, feeds, delay);
   const Duration floor =

@@ -54,6 +54,7 @@ class SiteBudget {
     // The feed's lag is the site's fault, and not its edge's.
     bool keeps_source = false;
     bool is_site_short = false;
+    bool is_host_short = false;   // The service is kNone for lack of CPU time.
     bool is_site_narrow = false;  // It has no room for duplicates.
   };
 

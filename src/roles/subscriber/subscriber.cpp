@@ -116,7 +116,8 @@ class Subscriber::State final : public SubscriberHost {
       return kNever;
     }
     reporter_.note_lateness(now, now - planned_review_time_);
-    if (site_) site_->add_lateness(now, now - std::max(deadline_, poll_time_));
+    // A feed that is still joining loses nothing by a stall, and its handshakes run at a lower priority than releases.
+    if (site_ && suspension_.is_delivering()) site_->add_lateness(now, now - std::max(deadline_, poll_time_));
     poll_time_ = now;
     Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
     // Waking up for packets that are discarded would take CPU time from the site's other feeds.
@@ -405,6 +406,7 @@ class Subscriber::State final : public SubscriberHost {
     feed_.expire(now - kLateRepairTimeout);
     const bool is_paused = selector_->is_paused();
     const SiteBudget::Decision site = update_site(now);
+    if (site.is_host_short) reporter_.note_host_shortage(now);
     scheduler_.set_share({.has_room = !site.is_site_narrow, .may_search = !is_paused});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };

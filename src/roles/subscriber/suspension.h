@@ -31,6 +31,8 @@ class Suspension final : public ReleaseListener {
   void end(Instant first_slot, bool has_margin);
   // From on_suspended to on_resumed.
   bool is_stopped() const { return is_stopped_; }
+  // True from the first release on, except while it is stopped.
+  bool is_delivering() const { return has_released_ && !is_stopped_; }
   // True from the stop of delivery to end. The subscriber then requests no packets.
   bool is_active() const { return is_stopped_ && has_begun(); }
   // Packets with earlier slots would not be released.

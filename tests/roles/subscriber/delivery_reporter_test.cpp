@@ -203,6 +203,15 @@ TEST_F(DeliveryReporterTest, RecordsTheReasonOfEachSuspension) {
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kNetwork, kLastMile));
 }
 
+TEST_F(DeliveryReporterTest, ASuspensionForLackOfCpuTimeIsTheHostsForAsLongAsItLasts) {
+  reporter_.on_suspended(now_, "receiver_saturated");
+  for (int second = 0; second < 10; ++second) {
+    reporter_.note_host_shortage(now_);
+    run_for(1s, false);
+  }
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost));
+}
+
 TEST_F(DeliveryReporterTest, SummarizesItsGapsWhileManySpansAreUnacknowledged) {
   constexpr uint64_t kGapCount = 300;
   for (uint64_t count = 0; count < kGapCount; ++count) {
