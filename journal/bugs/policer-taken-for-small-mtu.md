@@ -13,3 +13,7 @@
 **Random loss.** At 50% loss, five rounds in a row lacked the largest probe on one of 200 links in five seconds. A small MTU drops nothing but the large
 probes, so a round that also loses a smaller one now counts a sixth. Test: `HeavyRandomLossSplitsNothing`. Cost: on a link with both a small MTU and heavy loss,
 the search takes up to 25 rounds of 50 ms (`ASmallMtuIsFoundDespiteRandomLoss`).
+
+**A policer behind a narrow link.** In namespaces, the link spaces the probes, so the policer gains tokens during a round. The large probe came first and found too few, and the
+smaller ones then added up to its size. One real run with six such clients logged the warning. A repeated round now starts with four large probes, which take the link for longer than the smaller ones do.
+Test: `APolicerBehindANarrowLinkSplitsNothing`. Cost: 4 kB more in each round after a failed one.

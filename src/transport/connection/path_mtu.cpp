@@ -13,6 +13,8 @@ constexpr std::array<size_t, 4> kFallbackSizes{kFullDatagramBytes, 1232, 780, kM
 // 0.01%.
 constexpr uint8_t kMaxFailureScore = 30;
 constexpr uint8_t kLosslessRoundScore = 6;
+// With the first probe, more bytes than all smaller probes have.
+constexpr size_t kRepeatCount = 3;
 constexpr uint8_t kMaxUnansweredRounds = 5;
 constexpr Duration kConfirmationInterval = 1s;
 constexpr Duration kRetryInterval = 300ms;
@@ -35,6 +37,8 @@ PathMtu::ProbeSizes PathMtu::start_round(Instant now) {
 
 PathMtu::ProbeSizes PathMtu::list_probe_sizes() const {
   ProbeSizes sizes{required_size_};
+  // Behind a slow link, a policer gains tokens during the round. The size in question must get as many as the others.
+  if (has_failed()) sizes.insert(sizes.end(), kRepeatCount, std::min(limit_, required_size_));
   for (const size_t size : kFallbackSizes) {
     if (size < required_size_ && (has_failed() || size >= limit_)) sizes.push_back(size);
   }

@@ -122,6 +122,23 @@ TEST_F(DatagramPartsTest, APolicerWithTooFewTokensForAFullDatagramSplitsNothing)
   EXPECT_EQ(count_parts(), 0);
 }
 
+// The link has three times the policer's rate, and other traffic takes most tokens between two rounds.
+TEST_F(DatagramPartsTest, APolicerBehindANarrowLinkSplitsNothing) {
+  size_t token_bytes = 0;
+  network.filter = [&](const SentDatagram& datagram) {
+    token_bytes += datagram.bytes.size() / 3;
+    if (datagram.bytes.size() > token_bytes) return false;
+    token_bytes -= datagram.bytes.size();
+    return true;
+  };
+  for (int index = 0; index < 400; ++index) {
+    token_bytes = 600;
+    server.accepted.back().connection->probe_mtu(0);
+    network.run_for(20ms);
+    ASSERT_FALSE(server.accepted.back().connection->has_small_mtu(0));
+  }
+}
+
 TEST(SmallMtuTest, HandshakesAndLargeMessagesPassInBothDirections) {
   for (const size_t mtu : {1280, 900, 576}) {
     EndpointPair pair;
