@@ -33,6 +33,8 @@ constexpr Duration kPromptJoinTime = 2s;
 // A host wakes late and never early, so aiming slightly early centres the releases on their slots.
 constexpr Duration kReleaseLead = 1500us;
 constexpr Duration kMaxReviewLateness = 10ms;
+// For another edge to accept a subscription that its edge has shed.
+constexpr Duration kMoveTimeout = 250ms;
 constexpr int kRestartCount = 3;
 constexpr int kFinalReportCount = 3;
 // A subscription ends this long before its grant, so that its final report arrives before the edges close.
@@ -532,6 +534,10 @@ class Subscriber::State final : public SubscriberHost {
       was_shed_by_site_ = is_shed_by_site;
     }
     if (reason.empty()) reason = get_reason_name(to_denial(shortage));
+    reason_start_ = reason.empty() ? kNever : std::min(reason_start_, now);
+    // Without a signal, no held packets cover a move to another edge. But such a move costs no packet.
+    const bool is_moving = !is_shed_by_site && !is_feed_shed_ && !reason.empty() && now < reason_start_ + kMoveTimeout;
+    if (is_moving && suspension_.awaits_signal()) return reason_start_ + kMoveTimeout;
     if (reason.empty()) {
       // A feed that was shed is pulled throughout, and its packets have arrived when its reason ends.
       const Duration margin = was_shed_by_site_ ? site_->get_decision().resume_slack : get_join_margin();
@@ -638,6 +644,7 @@ class Subscriber::State final : public SubscriberHost {
   Instant stop_time_ = kNever;
   Instant delivery_time_;  // Of the last call of report_delivery.
   Instant planned_review_time_ = kNever;
+  Instant reason_start_ = kNever;  // Since when there has been a reason for a suspension.
   uint64_t invalid_message_count_ = 0;
   bool has_reachable_edge_ = true;  // At delivery_time_.
   Shortage shortage_ = Shortage::kNone;

@@ -33,6 +33,8 @@ class Suspension final : public ReleaseListener {
   bool is_stopped() const { return is_stopped_; }
   // True from the first release on, except while it is stopped.
   bool is_delivering() const { return has_released_ && !is_stopped_; }
+  // True before the first release and while the signal is lost, unless a suspension has begun.
+  bool awaits_signal() const { return !(has_released_ && has_signal_) && !is_stopped_ && !has_begun(); }
   // True from the stop of delivery to end. The subscriber then requests no packets.
   bool is_active() const { return is_stopped_ && has_begun(); }
   // Packets with earlier slots would not be released.
