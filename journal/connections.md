@@ -177,7 +177,7 @@ above 1,359, and a link's heavy loss, at most once a second while they succeed.
 
 After five answers in a row without the size that is needed, or up to 25 if smaller probes are lost too, the limit becomes the largest of 1,359, 1,232, 780 and 512 bytes
 that passed, and both ends log it. Any full-size datagram that arrives meanwhile counts as a success, and the smaller probes that pass in one round must
-add up to the size that fails, which a repeated round probes four times. So a full queue or a policer is not taken for a small MTU. Probing continues, and lifts the limit again.
+add up to the size that fails, which the later rounds probe four times. So a full queue or a policer is not taken for a small MTU. Probing continues, and lifts the limit again.
 
 A media or control datagram above the limit is sent as two to four parts of equal size. The link still
 [prefers a path](link-protocol.md#paths) that passes full-size packets. Below an MTU of 540 (560 over IPv6), nothing is delivered.

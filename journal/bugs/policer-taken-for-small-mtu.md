@@ -15,5 +15,5 @@ probes, so a round that also loses a smaller one now counts a sixth. Test: `Heav
 the search takes up to 25 rounds of 50 ms (`ASmallMtuIsFoundDespiteRandomLoss`).
 
 **A policer behind a narrow link.** In namespaces, the link spaces the probes, so the policer gains tokens during a round. The large probe came first and found too few, and the
-smaller ones then added up to its size. One real run with six such clients logged the warning. A repeated round now starts with four large probes, which take the link for longer than the smaller ones do.
-Test: `APolicerBehindANarrowLinkSplitsNothing`. Cost: 4 kB more in each round after a failed one.
+smaller ones then added up to its size. Four of eight real runs with six such clients logged the warning. The later rounds of a search now start with four large probes, which take the link for longer than the smaller ones do.
+Test: `APolicerBehindANarrowLinkSplitsNothing`. Cost: 4 kB more in each of those rounds.

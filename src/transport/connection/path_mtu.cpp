@@ -38,7 +38,8 @@ PathMtu::ProbeSizes PathMtu::start_round(Instant now) {
 PathMtu::ProbeSizes PathMtu::list_probe_sizes() const {
   ProbeSizes sizes{required_size_};
   // Behind a slow link, a policer gains tokens during the round. The size in question must get as many as the others.
-  if (has_failed()) sizes.insert(sizes.end(), kRepeatCount, std::min(limit_, required_size_));
+  // Ordinary loss has ended the search before that, and its link may have no room for more probes.
+  if (failure_score_ >= kMaxFailureScore / 2) sizes.insert(sizes.end(), kRepeatCount, std::min(limit_, required_size_));
   for (const size_t size : kFallbackSizes) {
     if (size < required_size_ && (has_failed() || size >= limit_)) sizes.push_back(size);
   }
