@@ -29,6 +29,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [A subscriber's search for an edge](edge-search.md)
 - [An impaired gateway on narrow paths](gateway-withdrawal.md)
 - [The end of an outage](outage-recovery.md)
+- [Skips after the end of a shortage](late-skips.md)
 - [Copies between gateways and edges](fan-out.md)
 - [What a fault adds to the backbone of eight regions](eight-regions.md)
 - [Dormant edges in place of cells](dormant-edges.md)

@@ -122,9 +122,8 @@ continues half a delay ahead, without its backlog.
 the edge limits itself to the rate that arrives, or to its last load without loss. A site that has lost far more than the best quarter
 for about a second is weak: its own last mile is the cause, and it does not count until its loss ends or every site shares it.
 Nor do sites without recent reports, such as newcomers, or the worst 40% of the others. A gateway does the same; its sites are the relays of its region, and all other peers as one.
-During this experiment an edge serves a quarter of the sites in full, the same ones as its siblings, then the first subscriptions that fit, and pauses the rest.
-The uplink is full if one of those sites then receives its feeds' whole rate, and loses packets again once the others resume. Only then does the edge shed.
-After experiments that have failed, it repeats that test. A site that limits its own rate is no evidence.
+While its sites lose over 8%, an edge also sends probes to one gateway, and it starts this experiment only if those are lost too.
+The uplink is full if the limit ends the loss. A gateway also lifts the limit once, and needs the loss to return. Only then does the relay shed.
 Otherwise the limit is lifted. A confirmed limit rises until loss returns: quickly while some demand waits for it, and faster the further it has come.
 What it gains goes first to the catch-up of those that are served.
 Newcomers wait until it has stood for 3 s.

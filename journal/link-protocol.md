@@ -32,6 +32,7 @@ Every message is complete in itself: none is acknowledged, and any may be lost.
 | `0x01` | `LinkProgress` | Sender, on every path | Timestamps and counters of the path. For each pulled or queried feed: the sender's offer and backlog, the publisher's heartbeat and clock offset, new keys, [ended epochs](#epochs), the *settled* range, and the holes that the sender has itself |
 | `0x02` | `LinkReport` | Receiver | The echoed timestamps and counters, the [credit](#credit), and a request for a train. For each feed: the mode, the range of slots, the missing packets, and the number and best rank of the subscriptions behind it |
 | `0x03`, `0x04` | `PublishRequest`, `PublishReply` | Publisher, ingest | Every 250 ms: the feed, the current and previous epoch, and the times of the first packet, the last packet and the declared end. The reply has the verdict, delay and bitrate, the request's send time, the ingest's wall clock, and the position and age of the last packet of another publisher: this one continues its RTP sequence numbers, and starts after that payload. Requests also carry the publisher's [anchors](../docs/standby.md#without-a-standby), or a successor's probes. A publisher that was [replaced](../docs/standby.md#without-a-standby) gets its successor's first packet instead. With a [standby](standby-protocol.md#design) they are more frequent, and carry the term, checkpoints and the ingest's view |
+| `0x3b`, `0x3c` | `UplinkProbe`, `UplinkProbeReply` | Edge, gateway | An index, with padding, and its echo. They measure the loss on an [edge's uplink](admission-rules.md#measured-uplink) |
 | `0x3d`, `0x3e` | `CatalogRequest`, `CatalogReply` | Rights-holder, gateway | For `feedrelay feeds`: the feeds of the amended grant after a given name, as many as fit, with their states and windows |
 | `0x3f` | `IngestReport` | Ingest, through the gateways | The ingest's view. The gateway sends it to the venue's ingests, with its coverage if the feed has a standby, and with its last packet if the ingest has had none since its start. That ingest then gets its own last view back |
 | `0x05` | `LinkState` | Gateway | Its inbound links that are up, and their load, in independent parts of 64 links |
@@ -175,7 +176,7 @@ The feeds of one `subscribe` process share a budget (`src/roles/subscriber/site_
 
 A late host has no delay to spend (`host_budget.cpp`). After about four stalls of 20 ms within a second, the site suspends a quarter
 of its feeds at each further one. It resumes a quarter more after each 200 ms without a stall of 8 ms. Stalls that go on with only the first
-feed are not the site's load, and limit nothing.
+feed are not the site's load, and limit nothing. Nor do those of a feed that has not released a packet yet.
 
 ## Parity
 
@@ -208,7 +209,9 @@ link the earliest slot goes first, repair or fresh. Between links, the order is 
 
 If a peer has had no margin for an eighth of the delay, after a blackout or on a link below the feed rate, the sender
 continues with the packets that have two fifths of the delay left. The older ones follow, newest first, when nothing else waits. The packets stamped
-in the last fifth of a delay before an outage ends are thus sent first and in order. If the margin runs out only during the catch-up, the sender counts from its start.
+in the last fifth of a delay before an outage ends are thus sent first and in order. It skips again whenever those packets have lost a tenth of the delay,
+until the peer has regained its margin. That holds while the link is [short](late-skips.md): it delivers less than 70% of its feeds' rate. Within three tenths of a delay after that, the
+margin at which it continues falls to a fifth of the delay.
 
 With a delay above 1.5 s, an edge sends each subscriber one batch per tick: repairs, fresh packets and the progress
 message.

@@ -59,8 +59,16 @@ A real `subscribe` with six feeds of 5.3 Mbit/s was held to a share of its usual
 
 The load generator's threads serve many sites, so `feedrelay-lab run` does not use this limit.
 
+### The start of a large site
+
+On a loaded host, a site of 140 feeds suspended 131 of them as it started. A feed does its first handshakes on a thread of normal priority, and reported that thread's
+lateness. No release was due, so no packet was at stake. Only feeds that are being released now report stalls. `site-starts-on-loaded-host.toml` failed 3 of 3 seeds before, and none of 4 after.
+
+The record named the last mile, because a feed blamed its host only after a stall of its own, of a fifth of the delay. The site's decision now carries its cause.
+
 ## Open
 
+- Stalls of a hypervisor that vary in length still limit a site. On machines with 6 to 35% of steal, suspensions cost about eight times as many packets as the stalls did.
 - Each trial of one more feed can cost the first ones a stall. A longer interval would resume them later than a delay after the shortage.
 - Until its feeds have searched for half a delay, a site behind a short queue grants no rates. Most remaining failures start there.
 - With 30% random loss the site still lowers its rate too far.

@@ -87,6 +87,42 @@ There a reference site's load changes by itself, as it suspends feeds and other 
 With the first three changes and one that was dropped, the 280 short uplinks failed 71 times and missed 88,152 packets. They were not run on the final rule.
 An edge cannot hold a site's other traffic constant. The site could report its total rate, which would remove that guess.
 
+## Probes to a gateway
+
+This replaces the reference sites, the pauses and the repeated tests.
+
+The site's total rate would not have helped: the sites that failed on separate machines had a process per feed, and none of those knows the total.
+With token-bucket policers and such sites in the simulator, 3 of 250 scenarios had a false `uplink_saturated`. In each, one site recovered by chance, in a window of a few dozen packets.
+The experiment also failed the other way. An edge with 8 to 20 sites often confirmed a true shortage only after 1.8 s, or not at all, while the paused subscriptions used up their margin.
+
+| Option | Verdict |
+|---|---|
+| A site that stays free of loss refutes a full uplink | Not kept. It needs 1.5 s of evidence, and says nothing if all sites are policed |
+| A limit must not be below what the uplink delivers without it | Not kept. It refutes two of the three cases, but the rates of 200 ms vary by a third, and the pauses remain |
+| The delay of the edge's reports to its gateways | Not built. Bursts queue in a healthy uplink too, and a policed one has no queue |
+| **The loss of probes to a gateway** | Chosen. They pass the uplink and no last mile |
+
+An edge probes only while its sites lose over 8%: every 8 ms behind its media, and every 50 ms once 64 probes have arrived. Three lost probes of the last 32 permit a cut.
+The cut applies to all links alike, and is confirmed when the loss ends. A gateway has no such peer, and keeps the test that the loss returns.
+
+The seeds guided no constant of the probes. The scenarios have 24 to 160 subscriptions on two or three edges, and delays of 1.5 to 4 s. Cells give the failed scenarios and the missed packets.
+
+| | Before | After |
+|---|---|---|
+| 100 with short uplinks | 46; 75,512 | 32; 35,348 |
+| 100 with 60 to 100% of the sites policed | 3; 349 | 0 |
+| 150 with most sites policed, and their feeds on several edges | 5; 1,151 | 1; 45 |
+| Of those 250, with a false `uplink_saturated` | 3 | 0 |
+
+Two further changes were not kept:
+
+- Taking the probes' loss as common loss while a limit holds: 33 short uplinks failed.
+- Serving by rank during the cut, together with that: 39 failed. A surge on an overstated uplink cost existing subscribers packets in 1 of 16 seeds with rank order, 2 of 12 without, and 0 of 12 before the probes.
+
 ## Not solved
 
-- With a delay of 1.5 s, the experiment can outlast the slack.
+- A bottleneck between an edge and all its sites that the way to its gateways does not pass, such as a limit on only the traffic that leaves a data centre, is not measured any more. The edge then sheds nothing, and all its sites have gaps.
+  `uplink_mbps` has to name that limit. To the edge it looks exactly like a policer at every site.
+- Loss on the way to every gateway, together with policers at most sites, looks like a full uplink.
+- On a full uplink, one link had no repairs for 1.5 s while its paced batches arrived. Its progress messages were probably lost.
+- Loss is reported up to 0.7 s late, and the first cut is often too high. With a delay of 1.5 s that can outlast the slack.
