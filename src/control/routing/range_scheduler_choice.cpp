@@ -77,8 +77,8 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   if (current == nullptr) return other.has_supply() || other.candidate->has_route;
   // A move between two upstreams that both lack capacity only adds the cost of opening the feed.
   if (current->is_overloaded() && other.is_overloaded() && current->has_supply()) return false;
-  // An edge that is late, or whose gateways are, cannot prove its supply. It is still better than one that is down.
-  if (policy_.has_common_last_mile && current->state.is_down && other.state.offer != nullptr && other.has_supply() &&
+  // An edge that answers late, and does not pass queries on, is still better than one that has fallen silent.
+  if (policy_.has_common_last_mile && current->state.is_down && other.is_overloaded() && other.has_supply() &&
       !other.state.is_failing && review.margin < get_delay() / 2 && review.margin > 0s)
     return true;
   if (!other.has_supply())
@@ -108,9 +108,6 @@ bool RangeScheduler::is_move_due(const Review& review, const SourceRating& curre
   if (fault_since_ == kNever) return waiting_time >= 3 * get_timeout();
   // The next source needs one round trip of its chain to start, and two for repairs.
   if (!current.has_supply() && review.margin > 0s && to_milliseconds(review.margin) < 3 * best.round_trip_ms)
-    return true;
-  // A subscriber that is this late would hedge and search meanwhile, which costs more than a needless move.
-  if (policy_.has_common_last_mile && current.state.is_down && review.margin < get_delay() / 2 && review.margin > 0s)
     return true;
   // After a common outage, the links return one after another.
   if (best.state.is_held_down && current.state.is_down) return waiting_time >= get_timeout() / 2;

@@ -62,7 +62,6 @@ Instant InputShard::poll(Instant now) {
 
 void InputShard::review(Instant now) {
   last_review_time_ = now;
-  router_.excuse_silence(now, now - planned_review_time_);
   router_.review_churn(now, feeds_.count_live_feeds(), feeds_.is_saturated());
   feeds_.set_damped(router_.is_damped());
   bool has_health_changed = false;
@@ -78,7 +77,6 @@ void InputShard::review(Instant now) {
         return {&publisher, publisher.source != nullptr ? 1U : 0U};
       });
   review_time_ = std::min({review_time_, feed_deadline, router_.poll(now), gate != nullptr ? gate->poll(now) : kNever});
-  planned_review_time_ = review_time_;
 }
 
 // A gateway or an ingest sheds whole feeds. An edge's admission reads the feeds of shard 0 directly.

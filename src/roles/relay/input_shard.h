@@ -64,7 +64,6 @@ class InputShard final : private UpstreamListener {
   ControlListener* control_ = nullptr;
   Duration dormant_interval_{};
   Instant review_time_ = kLongAgo;
-  Instant planned_review_time_ = kNever;  // As the last review has set it.
   Instant last_review_time_ = kLongAgo;
   Instant exchange_time_ = kLongAgo;
 };

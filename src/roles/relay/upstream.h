@@ -36,8 +36,8 @@ class Upstream final : public ConnectionHandler {
   // Dials again unless a message arrives by `deadline`, even if the link does not expect a probe yet.
   // Returns the earliest deadline since the last message.
   Instant expect_message(Instant deadline) { return message_deadline_ = std::min(message_deadline_, deadline); }
-  void set_throttled(Instant now, bool is_throttled) {
-    link_.set_throttled(now, is_throttled);
+  void set_throttled(bool is_throttled) {
+    link_.set_throttled(is_throttled);
     dialer_.set_throttled(is_throttled);
   }
   // While `interval` is not 0, the link is not probed, and is dialled at most that often.

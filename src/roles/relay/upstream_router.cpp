@@ -236,12 +236,7 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
                           (live_feed_count == 0 || std::ranges::any_of(upstreams_, is_heard)) &&
                           std::ranges::none_of(upstreams_, is_lossy);
   is_damped_ = churn_limiter_.is_damped(now) || now - upstream_overload_time_ < config_->delay;
-  for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(now, is_damped_);
-}
-
-void UpstreamRouter::excuse_silence(Instant now, Duration lateness) {
-  if (lateness < get_failure_timeout(config_->delay) / 2) return;
-  for (const auto& [name, upstream] : upstreams_) upstream->get_link().excuse_silence(now, lateness);
+  for (const auto& [name, upstream] : upstreams_) upstream->set_throttled(is_damped_);
 }
 
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {

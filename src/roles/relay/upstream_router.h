@@ -55,8 +55,6 @@ class UpstreamRouter {
   // For the shards after the first. Returns true if routes may have changed.
   bool apply_link_state(Instant now, const LinkState& state);
 
-  // This node's review is `lateness` overdue. Its upstreams may have shared the stall, and get their timeouts again.
-  void excuse_silence(Instant now, Duration lateness);
   // As in Upstream, for the upstreams that exist.
   void set_dormant_interval(Instant now, Duration interval);
   // While this is set, link state is sent and routes are computed at a limited rate.

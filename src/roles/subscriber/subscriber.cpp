@@ -343,10 +343,6 @@ class Subscriber::State final : public SubscriberHost {
     return !is_down(now, edge) && find_peer(edge)->link->get_condition() == LinkCondition::kOverloaded;
   }
 
-  Instant get_heard_time(Instant /*now*/, PeerId edge) const override {
-    return find_peer(edge)->link->get_last_heard_time();
-  }
-
   bool reports_gateway_shortage(PeerId edge) const override {
     const Peer* peer = find_peer(edge);
     return peer != nullptr && peer->link && peer->link->has_gateway_shortage();
@@ -421,7 +417,7 @@ class Subscriber::State final : public SubscriberHost {
     bool has_overload_changed = false;
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
-      peer->link->set_throttled(now, is_paused);
+      peer->link->set_throttled(is_paused);
       peer->link->set_receiver_limited(now, site.keeps_source);
       peer->link->set_site_rate(site.rate);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);

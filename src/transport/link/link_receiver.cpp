@@ -79,11 +79,6 @@ void LinkReceiver::set_timing(Duration delay, Duration idle_interval) {
   idle_interval_ = idle_interval;
 }
 
-void LinkReceiver::set_throttled(Instant now, bool is_throttled) {
-  if (is_throttled && !is_throttled_ && !is_healthy(now)) known_failure_time_ = get_failure_time();
-  is_throttled_ = is_throttled;
-}
-
 void LinkReceiver::set_receiver_limited(Instant now, bool is_limited) {
   if (is_limited) receiver_limit_time_ = now;
   is_receiver_limited_ = now - receiver_limit_time_ < get_failure_timeout(delay_);
@@ -261,11 +256,8 @@ Instant LinkReceiver::get_failure_time() const {
   const Duration read_timeout = timeout * (adopts_feed_parameters_ && delay_ > kLongDelay ? 3 : 1);
   const Duration echo_timeout =
       round_trip + read_timeout + (is_idle() ? 3 * get_keepalive_period() : progress_interval_);
-  // The interval of a link that was idle says nothing about how late its first answer will be.
-  const Duration overload_interval =
-      last_heard_time_ <= first_pull_time_ ? std::min(get_overload_interval(), timeout) : get_overload_interval();
   const Duration extension =
-      std::max(is_throttled_ ? kThrottleFactor * timeout : 0s, is_idle() ? 0s : overload_interval * 3 / 2);
+      std::max(is_throttled_ ? kThrottleFactor * timeout : 0s, is_idle() ? 0s : get_overload_interval() * 3 / 2);
   return std::min(std::min(silence_time, first_unechoed_time_ + echo_timeout + extension) + extension,
                   known_failure_time_);
 }

@@ -42,7 +42,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
   // neither asks for frequent probes nor repeats its reports quickly.
-  void set_throttled(Instant now, bool is_throttled);
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   // A dormant link sends no reports, so its upstream stops probing it. It is not polled, and its health is unknown.
   void set_dormant(Instant now, bool is_dormant);
   bool is_dormant() const { return is_dormant_; }

@@ -155,24 +155,6 @@ TEST(RangeSchedulerSearchTest, ASubscriberLeavesAFailingLinkOnlyForOneWithoutLos
   EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
 }
 
-TEST(RangeSchedulerSearchTest, ALateSubscriberLeavesAnEdgeThatIsDownForAnUntestedOneThatAnswers) {
-  SchedulerFixture fixture(3, {.has_common_last_mile = true});
-  fixture.run_for(SchedulerFixture::kDelay);
-  fixture.has_heartbeat = false;
-  fixture.lag = SchedulerFixture::kDelay;
-  for (FakeSource& source : fixture.sources) {
-    source.has_heartbeat = false;
-    source.offer.penalty = Offer::kUntested;
-    source.state.is_held_down = true;
-  }
-  fixture.sources[0].state.is_down = true;
-  fixture.sources[1].is_answering = false;
-  fixture.run_for(SchedulerFixture::kDelay * 2 / 5);
-  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[0]);
-  fixture.run_for(SchedulerFixture::kDelay / 10 + 4 * SchedulerFixture::kStep);
-  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[2]);
-}
-
 TEST_F(RangeSchedulerTest, LatenessAddsNoPullWhileTheNodeIsOverloaded) {
   // Returns whether a second link was asked for anything.
   const auto lag_for = [&](Duration duration, bool has_overload) {

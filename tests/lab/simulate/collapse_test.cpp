@@ -71,33 +71,6 @@ TEST(CollapseTest, EdgesRecoverFromAPauseWithinTwoDelays) {
   EXPECT_EQ(report["packets"]["suspended"], 0);
 }
 
-// All relays stall for less than the interruption of a healthy path.
-Scenario make_stall_scenario(const std::string& further_events) {
-  Scenario scenario = load_small_scenario("collapse-review-edges");
-  scenario.duration = 18s;
-  scenario.events = parse_events(R"({at_s = 10, action = "pause", target = "ingest:*:*", duration_s = 0.45},)"
-                                 R"({at_s = 10, action = "pause", target = "gateway:*:*", duration_s = 0.45},)"
-                                 R"({at_s = 10, action = "pause", target = "edge:*:*", duration_s = 0.45},)" +
-                                 further_events);
-  return scenario;
-}
-
-TEST(CollapseTest, AShortStallOfAllRelaysAddsLittleWork) {
-  TierMeter edges(make_stall_scenario(""), Role::kEdge);
-  const WorkRates healthy = edges.measure_rates(7s, 10s);
-  expect_rates_below(edges.measure_rates(10s, 11s), healthy, 3.5, 2);
-  expect_rates_below(edges.measure_rates(11s, 13s), healthy, 2, 1);
-  expect_pass(edges.finish());
-}
-
-// The standby edges serve most failovers, and are replaced only gradually.
-TEST(CollapseTest, ACrashAfterAStallCausesFewHandshakes) {
-  TierMeter edges(make_stall_scenario(R"({at_s = 11, action = "kill", target = "edge:0:25%"})"), Role::kEdge);
-  const WorkRates healthy = edges.measure_rates(7s, 10s);
-  expect_rates_below(edges.measure_rates(11s, 13s), healthy, 2, 4);
-  expect_pass(edges.finish());
-}
-
 TEST(CollapseTest, GatewaysRecoverFromAPauseWithinTwoDelays) {
   TierMeter gateways(load_small_scenario("collapse-review-gateways"), Role::kGateway);
   const WorkRates healthy = gateways.measure_rates(6s, 10s);

@@ -75,13 +75,6 @@ TEST_F(LateInputTest, TheMarginOfARequestCountsFromItsArrival) {
   EXPECT_GT(feed.demand.first_slot, first_slot - kInputWait / 2);
 }
 
-TEST_F(LateInputTest, ThrottlingDoesNotUndoAFailure) {
-  now += 2 * kTimeout;
-  ASSERT_FALSE(upstream.is_healthy(now));
-  upstream.set_throttled(now, true);
-  EXPECT_FALSE(upstream.is_healthy(now));
-}
-
 TEST_F(LateInputTest, AQueryGetsFrequentProbesOnlyAtFirst) {
   Downstream& peer = add_downstream(true);
   EXPECT_GT(count_answers(peer, 0s), 10);

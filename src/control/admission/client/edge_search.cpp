@@ -6,7 +6,6 @@ namespace feedrelay {
 namespace {
 
 constexpr size_t kMaxConnections = 6;
-constexpr size_t kFirstProbeCount = 2;
 constexpr size_t kMaxProbes = 8;
 // After a common stall or cut, edges are heard again within about this time of each other.
 constexpr Duration kResumeSpread = 60ms;
@@ -37,13 +36,14 @@ void EdgeSearch::mark_reachable(Instant now, EdgeSession& session) {
 void EdgeSearch::defer_handshakes(Instant now, const EdgeSession& probe) {
   // After a long silence, the connected edges may send nothing until they receive a claim.
   const bool is_late = now - probe.dial_time >= get_retransmit_delay(pool_.get_round_trip(), 1);
-  bool has_silent_edge = false;
+  bool has_unanswered_claim = false;
   for (EdgeSession& session : pool_.get_sessions()) {
-    has_silent_edge |= session.unanswered_count > 0 || (session.is_connected && host_.is_down(now, session.peer));
-    if (is_late && session.unanswered_count > 0) session.send_time = now;
+    if (session.unanswered_count == 0) continue;
+    has_unanswered_claim = true;
+    if (is_late) session.send_time = now;
   }
   // A prompt answer proves no independent fault: the probe may have arrived just as the stall ended.
-  if (!pool_.has_spare_time() || !(is_late || (has_silent_edge && !has_recent_attempt(now)))) return;
+  if (!pool_.has_spare_time() || !(is_late || (has_unanswered_claim && !has_recent_attempt(now)))) return;
   handshake_time_ =
       std::max(handshake_time_, now + (is_late ? pool_.get_min_round_trip() + kResumeSpread : kPromptAnswerDelay));
 }
@@ -169,37 +169,22 @@ void EdgeSearch::start_handshakes(Instant now) {
 }
 
 bool EdgeSearch::defers_source_search(Instant now) {
-  // At half of the delay, the range scheduler takes any edge that is up. Without one, a search that starts a little
-  // earlier needs no directory.
-  const auto is_up = [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); };
-  const int twentieths = pool_.find_session(1, is_up) != nullptr ? 9 : 11;
-  const Duration spare_margin = host_.get_margin(now) - host_.get_delay() * twentieths / 20;
+  // A search that starts a little before is_short_of_time needs no directory.
+  const Duration spare_margin = host_.get_margin(now) - host_.get_delay() * 11 / 20;
   if (!is_region_busy_ || spare_margin <= 0s) return false;
   wakeup_.schedule(now + std::max(spare_margin, kPromptAnswerDelay));
   return true;
 }
 
-// All subscribers of a stalled host search at once, and no probe can help them. So a search with margin to spare starts
-// with the two edges that it needs, and doubles their number whenever an answer is overdue.
-size_t EdgeSearch::get_probe_limit(Instant now) const {
-  const size_t max_count = is_region_busy_ ? kMaxProbes / 2 : kMaxProbes;
-  if (!pool_.has_spare_time() || follows_attempt_ || (is_short_of_time(now) && !is_region_busy_)) return max_count;
-  const int64_t round_count = (now - source_search_start_) / get_retransmit_delay(pool_.get_round_trip(), 1);
-  return std::min(max_count, kFirstProbeCount << std::min<int64_t>(round_count, kMaxProbes));
-}
-
-// A probe costs an edge one stateless reply, and is repeated until it is answered. The remembered edges take turns only
-// if there are more than kMaxProbes.
+// A probe costs an edge one stateless reply, and is repeated until it is answered. So all remembered edges are probed
+// at once, and take turns only if there are more than kMaxProbes.
 void EdgeSearch::search_source(Instant now) {
-  if (source_search_start_ == kNever) {
-    source_search_start_ = now;
-    follows_attempt_ = has_recent_attempt(now);
-  }
+  source_search_start_ = std::min(source_search_start_, now);
   start_handshakes(now);
   // An edge that has answered is waiting for its handshake.
   if (now < handshake_time_ - kRotationInterval) return wakeup_.schedule(handshake_time_ - kRotationInterval);
   while (pool_.has_candidate(now, true)) {
-    if (pool_.count_dials() >= get_probe_limit(now)) {
+    if (pool_.count_dials() >= (is_region_busy_ ? kMaxProbes / 2 : kMaxProbes)) {
       const bool is_turn =
           pool_.has_candidate(now, false) || now >= std::max(rotation_time_, source_search_start_ + kRotationInterval);
       EdgeSession* probe = pool_.find_session(0, [&](const EdgeSession& held) { return is_dial_overdue(now, held); });
@@ -213,10 +198,8 @@ void EdgeSearch::search_source(Instant now) {
   // The remembered edges usually suffice, and a directory costs a handshake. A recent attempt has used the spare time.
   // In a gap, nothing is left to hurry for.
   const bool is_urgent = is_short_of_time(now) && host_.get_margin(now) > 0s;
-  const bool can_wait = pool_.has_spare_time() && !has_recent_attempt(now);
-  // The gateways of a busy region are short of CPU time too, so even an urgent search awaits its first probes.
-  const Duration wait = !is_urgent ? host_.get_delay() / 6 : is_region_busy_ ? pool_.get_response_timeout() : 0s;
-  const Instant directory_time = source_search_start_ + (can_wait ? wait : 0s);
+  const bool can_wait = pool_.has_spare_time() && !has_recent_attempt(now) && !is_urgent;
+  const Instant directory_time = source_search_start_ + (can_wait ? host_.get_delay() / 6 : 0s);
   if (now < directory_time) return wakeup_.schedule(directory_time);
   if (pool_.find_session(0, &EdgeSession::is_reachable) == nullptr && now >= handshake_time_) ask_directory(now);
 }

@@ -54,7 +54,6 @@ class EdgeSearch {
   bool make_room(Instant now, size_t max_session_count);
   bool dial_edge(Instant now, bool includes_failed);
   void defer_handshakes(Instant now, const EdgeSession& probe);
-  size_t get_probe_limit(Instant now) const;
   void start_handshakes(Instant now);
   void end_source_search(Instant now);
 
@@ -70,7 +69,6 @@ class EdgeSearch {
   Instant rotation_time_ = kLongAgo;
   Instant handshake_time_ = kLongAgo;  // No probe continues before this.
   bool has_second_handshake_ = false;  // The current attempt may start another one at once.
-  bool follows_attempt_ = false;       // An earlier search has spent margin on a handshake.
   bool is_region_busy_ = false;
   bool is_standby_deferred_ = false;  // `dial_time_` was drawn for a busy region.
   Attempts source_attempts_;

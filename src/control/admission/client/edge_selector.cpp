@@ -385,8 +385,7 @@ class Selector final : public EdgeSelector {
     const bool has_edge =
         std::ranges::any_of(sessions, [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); });
     for (const EdgeSession& session : sessions) {
-      if (host_.is_overloaded(now, session.peer))
-        pause_.record_overload(host_.get_heard_time(now, session.peer), session.contact.name);
+      if (host_.is_overloaded(now, session.peer)) pause_.record_overload(now, session.contact.name);
     }
     const bool is_welcome = !lacks_primary_ && !sessions[0].prefers_move;
     const bool is_kept = is_welcome && host_.is_overloaded(now, sessions[0].peer);
@@ -442,18 +441,17 @@ class Selector final : public EdgeSelector {
     // so a search is the last resort.
     const bool awaits_shedding = is_served && sessions[0].is_saturated && sessions[0].unanswered_count < 2 &&
                                  host_.get_margin(now) > host_.get_delay() / 4;
-    const bool is_region_busy = pause_.is_region_busy(now) && host_.get_delay() >= kAmpleDelay;
-    search_.set_region_busy(is_region_busy);
+    search_.set_region_busy(pause_.is_region_busy(now) && host_.get_delay() >= kAmpleDelay);
     const bool needs_source = !is_served || (host_.needs_candidates() && !awaits_shedding);
     need_start_ = needs_source ? std::min(need_start_, now) : kNever;
     // The margin of a feed that is off the air does not shrink.
-    const bool may_wait = needs_source && !lacks_primary_ && !search_.has_recent_attempt(now) &&
-                          now - need_start_ < host_.get_delay() / 4;
+    const bool may_wait =
+        needs_source && !lacks_primary_ && now >= search_end_ && now - need_start_ < host_.get_delay() / 4;
     const bool lacks_source = needs_source && !(may_wait && search_.defers_source_search(now));
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
     if (lacks_source || (now < search_end_ && !has_standby(now) &&
-                         (search_.has_recent_attempt(now) || (search_.is_short_of_time(now) && !is_region_busy)))) {
+                         (search_.has_recent_attempt(now) || search_.is_short_of_time(now)))) {
       search_.search_source(now);
     } else if (standby == nullptr) {
       search_.search_standby(now);

@@ -21,11 +21,9 @@ constexpr Duration kKeptMemory = 1s;
 
 }  // namespace
 
-void SearchPause::record_overload(Instant time, const std::string& edge) {
-  if (edge != last_edge_) other_overload_time_ = std::max(other_overload_time_, std::min(time, overload_time_));
-  if (time < overload_time_) return;
-  last_edge_ = edge;
-  overload_time_ = time;
+void SearchPause::record_overload(Instant now, const std::string& edge) {
+  if (std::exchange(last_edge_, edge) != edge) other_overload_time_ = overload_time_;
+  overload_time_ = now;
 }
 
 bool SearchPause::is_region_busy(Instant now) const {

@@ -32,8 +32,8 @@ class SearchPause {
     bool has_supplied_edge = false;
   };
 
-  // `edge` has said at `time` that it is short of CPU time. It may have crashed since.
-  void record_overload(Instant time, const std::string& edge);
+  // `edge` has said that it is short of CPU time.
+  void record_overload(Instant now, const std::string& edge);
   // True if the region has recently had no CPU time to spare. Silent edges may then only be late.
   bool is_region_busy(Instant now) const;
   // Returns true during a pause.

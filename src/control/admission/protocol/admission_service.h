@@ -90,8 +90,6 @@ class SubscriberHost : public AdmissionHost {
   virtual bool is_down(Instant now, PeerId edge) const = 0;
   // True if the edge's link is up, and has last reported kOverloaded.
   virtual bool is_overloaded(Instant now, PeerId edge) const = 0;
-  // When the link of `edge`, which is up, was last heard.
-  virtual Instant get_heard_time(Instant now, PeerId /*edge*/) const { return now; }
   // True if the edge has last reported LinkProgress::has_gateway_shortage.
   virtual bool reports_gateway_shortage(PeerId edge) const = 0;
   // Until the slot of the oldest missing packet.

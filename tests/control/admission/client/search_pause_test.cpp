@@ -41,16 +41,6 @@ TEST_F(SearchPauseTest, SilenceOneSlowEdgeOrAnAmpleMarginPausesNothing) {
   EXPECT_EQ(run_for(4 * kDelay, {"a", "b"}), 1);
 }
 
-TEST_F(SearchPauseTest, TheLastReportsOfCrashedEdgesPauseNothing) {
-  const Instant crash_time = now_;
-  for (now_ += 1s; now_ < crash_time + kDelay; now_ += kStep) {
-    pause_.record_overload(crash_time, "a");
-    pause_.record_overload(crash_time - kStep, "b");
-    EXPECT_FALSE(pause_.update(now_, status_, random_));
-  }
-  EXPECT_TRUE(pause_.is_region_busy(now_));
-}
-
 TEST_F(SearchPauseTest, ASubscriptionThatALateEdgeKeepsPausesWhileItHasMargin) {
   status_ = {.delay = kDelay, .margin = kDelay * 3 / 4, .is_kept = true};
   EXPECT_EQ(run_for(kDelay, {"a"}), 1);
