@@ -71,9 +71,15 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::apply_notice(Instant now, Peer
   if (is_unknown && notice.origin != ClaimOrigin::kBudget) ++holder.peak_count;
   holder.set_state(subscription, State::kActive);
   subscription.admission_time = std::max(subscription.admission_time, notice.admission_time);
-  subscription.max_subscriptions = notice.max_subscriptions;
+  const uint32_t previous_limit = std::exchange(subscription.max_subscriptions, notice.max_subscriptions);
   const bool had_share = has_share(now, subscription);
   update_claims(now, edge, notice, subscription.claims, revocations);
+  // A new claim ranks last because the subscription may have been replaced. One that ran until the limit was lowered
+  // was not, so it ranks by its admission, whatever failovers it has had.
+  if (had_share && notice.max_subscriptions > 0 && (previous_limit == 0 || notice.max_subscriptions < previous_limit)) {
+    for (HeldClaim& claim : subscription.claims)
+      claim.start_time = std::min(claim.start_time, subscription.admission_time);
+  }
   if (has_share(now, subscription)) {
     move_times_.erase(subscription.key);
   } else if (had_share && notice.is_moving) {

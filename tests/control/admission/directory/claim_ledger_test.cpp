@@ -37,6 +37,26 @@ TEST_F(ClaimLedgerTest, CopiesOfATicketRevokeItsOldestClaims) {
   EXPECT_EQ(ledger.count_subscriptions(kHolder), 1);
 }
 
+TEST_F(ClaimLedgerTest, ALowerLimitSuspendsTheNewestSubscriptionAfterAFailoverOfTheOldest) {
+  for (const uint32_t previous_limit : {0U, 2U}) {
+    ledger = {};
+    for (const uint32_t limit : {previous_limit, 1U}) {
+      for (const auto& [id, admission_time, start_time] : {std::tuple(0U, 10s, 30s), std::tuple(1U, 20s, 20s)}) {
+        ledger.apply_notice(now, PeerId{1},
+                            {.subscription = {kHolder, 0, id},
+                             .kind = ClaimKind::kPrimary,
+                             .origin = ClaimOrigin::kTicket,
+                             .max_subscriptions = limit,
+                             .admission_time = WallTime{admission_time},
+                             .start_time = WallTime{start_time}});
+      }
+    }
+    const std::vector<ClaimLedger::Revocation> revocations = ledger.audit_limit(now, kHolder);
+    ASSERT_EQ(revocations.size(), 1U);
+    EXPECT_EQ(revocations[0].subscription, (SubscriptionKey{kHolder, 0, 1}));
+  }
+}
+
 TEST_F(ClaimLedgerTest, RepairClaimsDoNotRevokeTheOnlyPrimaryClaim) {
   notify(1, 0, ClaimKind::kPrimary, ClaimOrigin::kBudget);
   for (uint64_t edge = 2; edge <= 4; ++edge)
