@@ -50,35 +50,65 @@ std::string_view describe_state(const CertificateStates& states, const Identity&
   return identity.is_node || has_window(identity, {}, now) ? "active" : "pending";
 }
 
-// Keeps the grants that expire by `deadline`, unless others of their name continue them beyond it without a break.
-// A suspended grant may be resumed, so it counts, but does not renew one that is in force.
-void select_expiring_grants(std::vector<Row>& rows, WallTime now, WallTime deadline) {
-  std::erase_if(rows, [&](const Row& row) {
-    return row.record.is_token || row.identity.expiry <= now || row.state == "revoked";
-  });
-  // By name and whether suspended grants count: the start of the unbroken rights that last beyond `deadline`.
-  std::map<std::pair<std::string, bool>, WallTime> start_times;
-  const auto is_renewed = [&](const Identity& identity, bool counts_suspended) {
-    const auto start = start_times.find({identity.name, counts_suspended});
-    return identity.expiry > deadline || (start != start_times.end() && start->second <= identity.expiry);
-  };
-  std::vector<Row> latest_first = rows;
-  std::ranges::sort(latest_first, std::greater{}, [](const Row& row) { return row.identity.expiry; });
-  for (const Row& row : latest_first) {
-    const Grant& grant = row.identity.grant;
-    const WallTime live_start = grant.is_start_implicit ? WallTime{} : grant.not_before;
-    for (const bool counts_suspended : {true, row.state == "suspended"}) {
-      if (!is_renewed(row.identity, counts_suspended)) continue;
-      WallTime& start = start_times.try_emplace({row.identity.name, counts_suspended}, live_start).first->second;
-      start = std::min(start, live_start);
-    }
-  }
-  std::erase_if(rows, [&](const Row& row) { return is_renewed(row.identity, row.state == "suspended"); });
-}
-
 // A grant of release 0.1.0.
 bool is_unrestricted(const Identity& identity) {
   return !identity.is_node && identity.grant.region.empty() && identity.grant.venue.empty();
+}
+
+// A suspended grant may be resumed, so it counts, but does not renew one that is in force.
+bool can_renew(const Row& renewal, const Row& row) {
+  const Grant& grant = renewal.identity.grant;
+  if (renewal.identity.is_node != row.identity.is_node || (renewal.state == "suspended" && row.state != "suspended") ||
+      grant.publish_feeds.empty() != row.identity.grant.publish_feeds.empty())
+    return false;
+  return is_unrestricted(renewal.identity) || is_unrestricted(row.identity) ||
+         (grant.region == row.identity.grant.region && grant.venue == row.identity.grant.venue);
+}
+
+// The feeds of the windows that end with the grant. A pattern stands for itself while it matches no feed.
+std::vector<std::string> list_last_feeds(const NetworkConfig& config, const Identity& client) {
+  std::vector<std::string> feeds;
+  for (const RightsWindow& window : get_rights(client).windows) {
+    if (window.end < client.expiry) continue;
+    for (const std::string& pattern : window.feeds) {
+      const size_t previous_count = feeds.size();
+      for (const FeedConfig& feed : config.feeds) {
+        if (matches_feed({pattern}, feed.name)) feeds.push_back(feed.name);
+      }
+      if (feeds.size() == previous_count) feeds.push_back(pattern);
+    }
+  }
+  return feeds;
+}
+
+// Whether `candidates`, which have the name of `row`, continue each of its feeds beyond `deadline` without a break.
+bool is_renewed(const NetworkConfig& config, const Row& row, std::span<const Row> candidates, WallTime deadline) {
+  std::vector<RightsWindow> windows;
+  for (const Row& candidate : candidates) {
+    if (can_renew(candidate, row))
+      std::ranges::move(get_rights(candidate.identity).windows, std::back_inserter(windows));
+  }
+  if (row.identity.is_node) return std::ranges::max(windows, {}, &RightsWindow::end).end > deadline;
+  std::ranges::sort(windows, {}, &RightsWindow::get_live_start);
+  return std::ranges::all_of(list_last_feeds(config, row.identity), [&](const std::string& feed) {
+    WallTime end = row.identity.expiry;
+    for (const RightsWindow& window : windows) {
+      if (window.get_live_start() <= end && matches_feed(window.feeds, feed)) end = std::max(end, window.end);
+    }
+    return end > deadline;
+  });
+}
+
+// Keeps the grants that expire by `deadline` without a renewal.
+void select_expiring_grants(const NetworkConfig& config, std::vector<Row>& rows, WallTime now, WallTime deadline) {
+  std::erase_if(rows, [&](const Row& row) {
+    return row.record.is_token || row.identity.expiry <= now || row.state == "revoked";
+  });
+  std::map<std::string, std::vector<Row>> rows_by_name;
+  for (const Row& row : rows) rows_by_name[row.identity.name].push_back(row);
+  std::erase_if(rows, [&](const Row& row) {
+    return row.identity.expiry > deadline || is_renewed(config, row, rows_by_name[row.identity.name], deadline);
+  });
 }
 
 bool matches_filters(const GrantsOptions& options, std::optional<WallTime> time, const Row& row) {
@@ -146,7 +176,8 @@ ExitStatus run_grants(const GrantsOptions& options) {
     const Identity identity = states.get_amended_identity(record);
     rows.push_back({record, identity, describe_state(states, identity, now)});
   }
-  if (options.expiring_days) select_expiring_grants(rows, now, now + scale_duration(24h, *options.expiring_days));
+  if (options.expiring_days)
+    select_expiring_grants(*config, rows, now, now + scale_duration(24h, *options.expiring_days));
   std::erase_if(rows, [&](const Row& row) { return !matches_filters(options, time, row); });
   if (options.is_json) {
     print_json(describe_rows_as_json(rows));
