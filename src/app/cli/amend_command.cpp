@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdio>
 
 #include "app/cli/command.h"
 #include "app/cli/entry_distribution.h"
@@ -14,6 +15,7 @@
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/revocation_file.h"
+#include "operations/grants/pending_amendment.h"
 #include "operations/grants/rights_change.h"
 
 namespace feedrelay {
@@ -44,6 +46,23 @@ Result<RightsChange> parse_change(const AmendOptions& options, WallTime now) {
     change.expiry = *expiry;
   }
   return parse_time("--not-before", options.not_before, now, change.not_before).map([&] { return change; });
+}
+
+// Equal for a command and its repetition. A time such as now+1h means another one each time, so it makes another
+// command, unless that would add or remove something twice, or select another window.
+std::string identify_command(const AmendOptions& options, const RightsChange& change) {
+  const bool keeps_time_text = change.adds_window || !change.window_numbers.empty() ||
+                               !change.removed_window_numbers.empty() || !change.removed_feeds.empty();
+  const auto describe = [](const auto& value) { return value ? nlohmann::json(*value) : nlohmann::json(); };
+  const auto describe_time = [&](const std::optional<std::string>& text, std::optional<WallTime> time) {
+    return keeps_time_text || !time ? describe(text) : nlohmann::json(to_version(*time));
+  };
+  return nlohmann::json::array(
+             {options.target, describe(change.priority), describe(change.max_subscriptions), change.feeds,
+              change.added_feeds, change.removed_feeds, describe_time(options.not_before, change.not_before),
+              describe_time(options.expiry, change.expiry), describe(change.allows_replay), change.window_numbers,
+              change.selects_all_windows, change.adds_window, change.removed_window_numbers})
+      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 // The client's certificates that are not revoked, with their amendments.
@@ -81,7 +100,8 @@ struct Revision {
   NetworkConfig config;
   Credentials credentials;  // Holds all signed entries.
   std::vector<Identity> certificates;
-  std::vector<Revocation> entries;
+  std::vector<Revocation> entries;     // Those that network.toml lacks.
+  std::vector<Revocation> amendments;  // Of this command: one for each certificate.
 };
 
 // `node_entries` count as if network.toml had them.
@@ -119,11 +139,21 @@ Result<std::vector<Revocation>> fetch_node_entries(const Revision& revision) {
   });
 }
 
-Result<> sign_change(const RightsChange& change, const Authority& authority, Revision& revision) {
+Result<> sign_change(const AmendOptions& options, const RightsChange& change, const Authority& authority,
+                     Revision& revision) {
   const CertificateStates states(revision.config);
   const WallTime now = std::chrono::system_clock::now();
   const uint64_t version = states.choose_amendment_version(revision.certificates, now);
   for (const Identity& identity : revision.certificates) {
+    const Revocation* const current = states.get_signed_entries().find_entry(format_amendment_subject(identity.serial));
+    if (current != nullptr && is_pending_amendment(options.config_path, *current, identify_command(options, change))) {
+      spdlog::warn(
+          "grant {} has this change from an unconfirmed run, so it is only sent again; to apply it a second "
+          "time, pass {} in place of {}",
+          identity.serial, options.target == identity.name ? identity.serial : identity.name, options.target);
+      revision.amendments.push_back(*current);
+      continue;
+    }
     const Result<Revocation> entry =
         apply_rights_change(get_rights(identity), change, now).and_then([&](const Rights& rights) {
           const std::string& venue = identity.grant.venue;
@@ -132,19 +162,26 @@ Result<> sign_change(const RightsChange& change, const Authority& authority, Rev
               .and_then([&](const auto&) { return sign_amendment(authority, identity, rights, version); });
         });
     if (!entry) return tl::unexpected(entry.error().add_context(fmt::format("grant {}", identity.serial)));
-    revision.entries.push_back(*entry);
+    revision.entries.push_back(revision.amendments.emplace_back(*entry));
   }
   return revision.credentials.get_revocations().add_entries(revision.entries);
 }
 
-ExitStatus distribute_revision(const AmendOptions& options, const Revision& revision) {
+Result<> store_revision(const std::string& config_path, const std::string& command, const Revision& revision) {
+  for (const Revocation& amendment : revision.amendments) {
+    if (Result<> saved = save_pending_amendment(config_path, amendment, command); !saved) return saved;
+  }
+  return revision.entries.empty() ? Result<>{} : store_entries(config_path, revision.entries);
+}
+
+ExitStatus distribute_revision(const AmendOptions& options, const std::string& command, const Revision& revision) {
   const RevocationList& list = revision.credentials.get_revocations();
   std::vector<std::string> subjects;
   for (const Identity& identity : revision.certificates) subjects.push_back(format_amendment_subject(identity.serial));
   const Result<NodeOutcomes> outcomes = send_entries(revision.credentials, revision.config.nodes, subjects);
   if (!outcomes) return report_failure(ExitStatus::kFailure, outcomes.error());
   for (const std::string& subject : subjects) {
-    if (std::ranges::count(revision.entries, list.find_entry(subject)) > 0) continue;
+    if (std::ranges::count(revision.amendments, list.find_entry(subject)) > 0) continue;
     return report_failure(ExitStatus::kFailure,
                           {"a node has a later amendment, which stays in force; repeat this command"});
   }
@@ -156,7 +193,13 @@ ExitStatus distribute_revision(const AmendOptions& options, const Revision& revi
     if (list.is_denied(identity)) spdlog::warn("grant {} stays suspended until `feedrelay resume`", identity.serial);
   }
   if (options.is_json) print_json(document);
-  return report_outcomes(*outcomes, options.is_json ? "" : kConfirmationText);
+  const ExitStatus status = report_outcomes(*outcomes, options.is_json ? "" : kConfirmationText);
+  if (outcomes->at(RevocationClient::Outcome::kConfirmed).empty()) return status;
+  // A command that is killed before its result is out will be repeated.
+  std::ignore = std::fflush(stdout);
+  for (const Revocation& amendment : revision.amendments)
+    remove_pending_amendment(options.config_path, amendment, command);
+  return status;
 }
 
 ExitStatus run_amend(const AmendOptions& options) {
@@ -176,12 +219,13 @@ ExitStatus run_amend(const AmendOptions& options) {
   FileDescriptor lock = lock_config_directory(options.config_path);
   revision = load_revision(options, *authority, *node_entries);
   const Result<> is_signed =
-      revision.and_then([&](Revision& loaded) { return sign_change(*change, *authority, loaded); });
+      revision.and_then([&](Revision& loaded) { return sign_change(options, *change, *authority, loaded); });
   if (!is_signed) return report_failure_lines(ExitStatus::kBadUsage, is_signed.error());
-  if (const Result<> stored = store_entries(options.config_path, revision->entries); !stored)
+  const std::string command = identify_command(options, *change);
+  if (const Result<> stored = store_revision(options.config_path, command, *revision); !stored)
     return report_failure(ExitStatus::kFailure, stored.error());
   lock = {};
-  return distribute_revision(options, *revision);
+  return distribute_revision(options, command, *revision);
 }
 
 void add_change_options(CLI::App& command, AmendOptions& options) {

@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
-#include "operations/admin/revocation_file.h"
-#include "operations/admin/text_file.h"
+#include "core/security/revocation_list.h"
+#include "operations/admin/certificate_states.h"
+#include "operations/admin/config_file.h"
 #include "platform/host_environment.h"
 #include "platform/udp_network.h"
 
@@ -20,6 +21,24 @@ std::vector<std::string> list_silent_nodes(NodeOutcomes& outcomes) {
   return names;
 }
 
+// Returns what `get_result` makes of the finished client.
+template <class Function>
+auto run_client(const Credentials& credentials, std::span<const NodeConfig> nodes,
+                const std::vector<std::string>& subjects, std::optional<RevocationClient::AmendmentBatch> batch,
+                Function get_result) {
+  std::vector<NodeContact> contacts;
+  contacts.reserve(nodes.size());
+  for (const NodeConfig& node : nodes)
+    contacts.push_back({node.name, node.role == Role::kArchive ? node.bulk_addresses : node.addresses});
+  return UdpNetwork::open_client().map([&](const std::unique_ptr<UdpNetwork>& network) {
+    EventLoop loop;
+    RevocationClient client(create_host_environment(*network, credentials), contacts, subjects, batch);
+    const HostedNode hosted(loop, *network, client);
+    while (!client.is_finished()) loop.run_once();
+    return get_result(client);
+  });
+}
+
 }  // namespace
 
 FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
@@ -27,15 +46,6 @@ FileDescriptor lock_config_directory(const std::filesystem::path& config_path) {
   FileDescriptor directory(open(canonical(config_path, error).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   flock(directory.get(), LOCK_EX);
   return directory;
-}
-
-Result<> store_entries(const std::string& config_path, std::span<const Revocation> entries) {
-  return read_text_file(config_path).and_then([&](const std::string& text) -> Result<> {
-    const std::string merged = merge_signed_revocations(text, entries);
-    if (merged.size() > kMaxTextFileBytes)
-      return make_error("{} would exceed {} bytes", config_path, kMaxTextFileBytes);
-    return replace_text_file(config_path, merged);
-  });
 }
 
 Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries) {
@@ -53,21 +63,33 @@ std::vector<NodeConfig> select_gateways(std::span<const NodeConfig> nodes) {
 Result<NodeOutcomes> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
                                   const std::vector<std::string>& subjects,
                                   std::optional<RevocationClient::AmendmentBatch> batch) {
-  std::vector<NodeContact> contacts;
-  contacts.reserve(nodes.size());
-  for (const NodeConfig& node : nodes)
-    contacts.push_back({node.name, node.role == Role::kArchive ? node.bulk_addresses : node.addresses});
-  return UdpNetwork::open_client().map([&](const std::unique_ptr<UdpNetwork>& network) {
-    EventLoop loop;
-    RevocationClient client(create_host_environment(*network, credentials), contacts, subjects, batch);
-    const HostedNode hosted(loop, *network, client);
-    while (!client.is_finished()) loop.run_once();
+  return run_client(credentials, nodes, subjects, batch, [](const RevocationClient& client) {
     NodeOutcomes outcomes;
     for (const Outcome outcome : {Outcome::kUnreachable, Outcome::kUnconfirmed, Outcome::kRevokedNode,
                                   Outcome::kNotStored, Outcome::kOverridden, Outcome::kConfirmed})
       outcomes[outcome] = client.list_nodes(outcome);
     return outcomes;
   });
+}
+
+Result<FetchedEntries> fetch_entries(const Authority& authority, std::span<const NodeConfig> nodes,
+                                     const std::vector<std::string>& subjects) {
+  const Credentials credentials = issue_operator_credentials(authority, std::chrono::system_clock::now());
+  return run_client(credentials, nodes, subjects, {}, [&](const RevocationClient& client) {
+    FetchedEntries fetched{.answer_count = client.list_nodes(Outcome::kConfirmed).size() +
+                                           client.list_nodes(Outcome::kNotStored).size()};
+    for (const std::string& subject : subjects) {
+      if (std::optional<Revocation> entry = credentials.get_revocations().find_entry(subject))
+        fetched.entries.push_back(std::move(*entry));
+    }
+    return fetched;
+  });
+}
+
+Result<std::map<std::string, std::string>> fetch_node_serials(const Authority& authority,
+                                                              std::span<const NodeConfig> nodes) {
+  return run_client(issue_operator_credentials(authority, std::chrono::system_clock::now()), nodes, {}, {},
+                    [](const RevocationClient& client) { return client.list_node_serials(); });
 }
 
 ExitStatus report_outcomes(NodeOutcomes outcomes, std::string_view success_text) {

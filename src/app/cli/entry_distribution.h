@@ -8,6 +8,7 @@
 
 #include "app/cli/command.h"
 #include "core/config/network_config.h"
+#include "core/security/authority.h"
 #include "platform/file_descriptor.h"
 #include "roles/operator/revocation_client.h"
 
@@ -16,9 +17,7 @@ namespace feedrelay {
 // Waits for other commands, which would otherwise overwrite this one's change. The lock is on the directory, because
 // the file is replaced. A file system without such locks does not prevent the change.
 FileDescriptor lock_config_directory(const std::filesystem::path& config_path);
-// The caller holds that lock.
-Result<> store_entries(const std::string& config_path, std::span<const Revocation> entries);
-// The same with the lock taken meanwhile.
+// store_entries with that lock taken meanwhile.
 Result<> append_entries(const std::string& config_path, std::span<const Revocation> entries);
 
 inline constexpr std::string_view kConfirmationText = "every node has confirmed";
@@ -31,6 +30,19 @@ std::vector<NodeConfig> select_gateways(std::span<const NodeConfig> nodes);
 Result<NodeOutcomes> send_entries(const Credentials& credentials, std::span<const NodeConfig> nodes,
                                   const std::vector<std::string>& subjects,
                                   std::optional<RevocationClient::AmendmentBatch> batch = {});
+
+struct FetchedEntries {
+  std::vector<Revocation> entries;  // The newest that any node has of each subject.
+  size_t answer_count = 0;          // The nodes that have answered for every subject.
+};
+
+// These two send the nodes no entry of network.toml.
+Result<FetchedEntries> fetch_entries(const Authority& authority, std::span<const NodeConfig> nodes,
+                                     const std::vector<std::string>& subjects);
+// The serials of the keys with which the reachable `nodes` run, by name.
+Result<std::map<std::string, std::string>> fetch_node_serials(const Authority& authority,
+                                                              std::span<const NodeConfig> nodes);
+
 // Logs the nodes that have not confirmed. If all have, it prints `success_text` unless that is empty.
 ExitStatus report_outcomes(NodeOutcomes outcomes, std::string_view success_text);
 // An object with the key `nodes`.

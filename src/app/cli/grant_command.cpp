@@ -12,6 +12,7 @@
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/grant_record.h"
+#include "operations/grants/rights_change.h"
 
 namespace feedrelay {
 namespace {
@@ -50,8 +51,9 @@ Result<RightsWindow> build_window(const NetworkConfig& config, const GrantOption
   }
   const bool allows_replay = !options.venue && !options.excludes_replay && !options.is_for_srt;
   const bool is_start_implicit = !start_time && allows_replay;
-  return RightsWindow{*feeds, is_start_implicit ? now : start_time.value_or(WallTime{}), *expiry, allows_replay,
-                      is_start_implicit};
+  RightsWindow window{*feeds, is_start_implicit ? now : WallTime{}, *expiry, allows_replay, is_start_implicit};
+  if (start_time) set_window_start(window, *start_time);
+  return window;
 }
 
 Result<Profile> issue_profile(const GrantOptions& options, const NetworkConfig& config, const Authority& authority) {

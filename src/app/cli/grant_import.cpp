@@ -18,6 +18,7 @@
 #include "operations/admin/certificate_states.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
+#include "operations/admin/revocation_file.h"
 #include "operations/admin/text_file.h"
 #include "operations/grants/file_batch.h"
 #include "operations/grants/rights_change.h"
@@ -38,23 +39,36 @@ struct ImportedGrant {
 // All that an import writes. Nothing is written until every holder has passed its checks.
 struct ImportPlan {
   std::vector<ImportedGrant> grants;
-  std::vector<NewFile> files;
+  std::vector<NewFile> record_files;
+  std::vector<NewFile> output_files;
   std::vector<Revocation> entries;
   RevocationClient::AmendmentBatch amendments;
-  std::vector<std::string> srt_subjects;
+  std::vector<std::string> srt_subjects;  // Of new grants.
+  std::set<std::string> srt_edge_names;
+  std::vector<std::string> undelivered_subjects;  // Of the holders' earlier entries that no gateway has.
 };
 
 class ImportPlanner {
  public:
+  // `config` includes the entries of `fetched`.
   ImportPlanner(const ImportOptions& options, const NetworkConfig& config, const Authority& authority,
-                std::span<const GrantRecord> records)
-      : options_(options), config_(config), authority_(authority), states_(config) {
+                std::span<const GrantRecord> records, const FetchedEntries& fetched)
+      : options_(options),
+        config_(config),
+        authority_(authority),
+        states_(config),
+        signs_unchanged_rights_(fetched.answer_count > 0 &&
+                                fetched.answer_count < select_gateways(config.nodes).size()) {
+    for (const Revocation& entry : fetched.entries) gateway_entries_.add_entry(entry);
     std::vector<Identity> certificates;
     for (const GrantRecord& record : records) {
       if (!record.is_node) certificates.push_back(states_.get_amended_identity(record));
     }
     plan_.amendments.version = states_.choose_amendment_version(certificates, now_);
-    for (Identity& identity : certificates) certificates_[identity.name].push_back(std::move(identity));
+    for (Identity& identity : certificates) {
+      names_by_lower_case_[absl::AsciiStrToLower(identity.name)] = identity.name;
+      certificates_[identity.name].push_back(std::move(identity));
+    }
   }
 
   Result<ImportPlan> create_plan(const RightsSheet& sheet) && {
@@ -105,7 +119,13 @@ class ImportPlanner {
     std::ranges::copy_if(known, std::back_inserter(current), [&](const Identity& identity) {
       return states_.find_state(identity) != CertificateState::kRevoked;
     });
-    if (known.empty()) return issue_grant(holder);
+    if (known.empty()) {
+      const auto similar = names_by_lower_case_.find(absl::AsciiStrToLower(holder.name));
+      if (similar == names_by_lower_case_.end()) return issue_grant(holder);
+      return make_error(
+          "name {} differs only in case from the client {}; correct it, or first give it a profile with `grant`",
+          holder.name, similar->second);
+    }
     if (current.empty())
       return make_error("{} is revoked; delete its rows, or first give it a new profile with `grant`", holder.name);
     std::erase_if(current, [&](const Identity& identity) {
@@ -144,7 +164,8 @@ class ImportPlanner {
       // Issue times are rounded up.
       window.is_start_implicit = !row.not_before && window.allows_replay && issue_time - 1s < window.end;
       window.allows_replay &= row.not_before || window.is_start_implicit;
-      window.start = window.is_start_implicit ? issue_time - 1s : row.not_before.value_or(WallTime{});
+      if (window.is_start_implicit) window.start = issue_time - 1s;
+      if (row.not_before) set_window_start(window, *row.not_before);
       if (window.start >= window.end)
         return make_error("not-before in line {} is not before the expiry; add a later expires", row.line_number);
       if (window.end > now_ + kMaxGrantLifetime)
@@ -184,7 +205,17 @@ class ImportPlanner {
     if (!rights) return tl::unexpected(rights.error());
     const bool is_changed = *rights != get_rights(identity);
     plan_.grants.push_back({holder.name, identity.serial, is_changed ? "amended" : "unchanged"});
-    return is_changed ? add_amendment(identity, *rights).map([](const Revocation&) {}) : Result<>{};
+    for (const Revocation& entry : states_.get_signed_entries().list_srt_grants(identity.name)) {
+      if (entry.serial == identity.serial) add_undelivered_subject(entry.get_subject());
+    }
+    if (is_changed || signs_unchanged_rights_) return add_amendment(identity, *rights).map([](const Revocation&) {});
+    add_undelivered_subject(format_amendment_subject(identity.serial));
+    return {};
+  }
+
+  void add_undelivered_subject(const std::string& subject) {
+    const Revocation* const entry = states_.get_signed_entries().find_entry(subject);
+    if (entry != nullptr && gateway_entries_.is_new(*entry)) plan_.undelivered_subjects.push_back(subject);
   }
 
   Result<> issue_grant(const SheetHolder& holder) {
@@ -210,11 +241,13 @@ class ImportPlanner {
       if (!entry) return tl::unexpected(entry.error());
       profile->revocations.push_back(*entry);
     }
-    const Result<std::string> text = is_for_srt ? add_srt_grant(*pem) : format_profile(*profile);
+    const Result<std::string> text = is_for_srt ? add_srt_grant(*pem) : format_checked_profile(*profile, path);
     if (!text) return tl::unexpected(text.error());
-    plan_.files.push_back(
-        {get_grant_record_path(options_.config_path, identity.serial), format_grant_record(identity), kPublicFileMode});
-    plan_.files.push_back({path, *text, kPrivateFileMode});
+    const Result<std::string> record = format_grant_record(identity);
+    if (!record) return tl::unexpected(record.error());
+    plan_.record_files.push_back(
+        {get_grant_record_path(options_.config_path, identity.serial), *record, kPublicFileMode});
+    plan_.output_files.push_back({path, *text, kPrivateFileMode});
     plan_.grants.push_back({holder.name, identity.serial, "issued", path});
     return {};
   }
@@ -224,6 +257,7 @@ class ImportPlanner {
     return prepare_srt_grant(options_.config_path, config_, authority_, Credentials::load(pem).value())
         .map([&](const PreparedSrtGrant& grant) {
           plan_.srt_subjects.push_back(plan_.entries.emplace_back(grant.entry).get_subject());
+          plan_.srt_edge_names.insert(grant.edge_names.begin(), grant.edge_names.end());
           return grant.urls;
         });
   }
@@ -232,8 +266,12 @@ class ImportPlanner {
   const NetworkConfig& config_;
   const Authority& authority_;
   const CertificateStates states_;
+  // A gateway that has not answered may have an amendment that nobody else knows, which only a newer one replaces.
+  const bool signs_unchanged_rights_;
+  RevocationSet gateway_entries_;
   const WallTime now_ = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
   std::map<std::string, std::vector<Identity>> certificates_;  // By name.
+  std::map<std::string, std::string> names_by_lower_case_;
   std::set<fs::path> output_paths_;
   ImportPlan plan_;
 };
@@ -262,40 +300,93 @@ struct PreparedImport {
   ImportPlan plan;
 };
 
-Result<PreparedImport> prepare_import(const ImportOptions& options, const RightsSheet& sheet) {
+Result<> store_entry_tables(const std::string& config_path, const std::string& tables) {
+  if (tables.empty()) return {};
+  return parse_signed_entries(tables, "the import's entries").and_then([&](const std::vector<Revocation>& entries) {
+    return store_entries(config_path, entries);
+  });
+}
+
+// The caller holds the lock of the directory.
+Result<> recover_import(const ImportOptions& options) {
+  const fs::path path = get_journal_path(options.config_path);
+  if (!options.is_dry_run) return recover_files(path, std::bind_front(store_entry_tables, options.config_path));
+  if (std::error_code error; exists(path, error))
+    spdlog::warn("an import was interrupted, and the next one will first complete or discard it");
+  return {};
+}
+
+// What the gateways hold for the sheet's holders. network.toml may be ahead of them, or an older copy.
+Result<FetchedEntries> fetch_holder_entries(const ImportOptions& options, const Authority& authority,
+                                            const RightsSheet& sheet) {
+  const Result<NetworkConfig> config = load_network_config(options.config_path);
+  if (!config) return tl::unexpected(config.error());
+  const Result<std::vector<GrantRecord>> records = load_grant_records(options.config_path);
+  if (!records) return tl::unexpected(records.error());
+  std::set<std::string> names;
+  for (const SheetHolder& holder : sheet.holders) names.insert(holder.name);
+  std::set<std::string> subjects;
+  for (const GrantRecord& record : *records) {
+    if (record.is_node || !names.contains(record.name)) continue;
+    std::ranges::move(list_subjects(record.to_identity()), std::inserter(subjects, subjects.end()));
+    subjects.insert({format_amendment_subject(record.serial),
+                     Revocation{.serial = record.serial, .name = record.name, .srt_grant = Buffer(1)}.get_subject()});
+  }
+  if (subjects.empty()) return FetchedEntries{};
+  return fetch_entries(authority, select_gateways(config->nodes), {subjects.begin(), subjects.end()});
+}
+
+Result<PreparedImport> prepare_import(const ImportOptions& options, const Authority& authority,
+                                      const RightsSheet& sheet, const FetchedEntries& fetched) {
   Result<NetworkConfig> config = load_network_config(options.config_path);
   if (!config) return tl::unexpected(config.error());
-  const Result<Authority> authority = load_authority(options.config_path);
-  if (!authority) return tl::unexpected(authority.error());
-  const Credentials credentials = issue_operator_credentials(*authority, std::chrono::system_clock::now());
-  return add_configured_revocations(credentials, *config, options.config_path)
-      .and_then([&] { return roll_back_files(get_journal_path(options.config_path)); })
-      .and_then([&] { return load_grant_records(options.config_path); })
-      .and_then([&](const std::vector<GrantRecord>& records) {
-        return ImportPlanner(options, *config, *authority, records).create_plan(sheet);
-      })
-      .map([&](ImportPlan plan) {
-        FEEDRELAY_CHECK(credentials.get_revocations().add_entries(plan.entries));
-        return PreparedImport{std::move(*config), credentials, std::move(plan)};
-      });
+  const CertificateStates stored_states(*config);
+  std::vector<Revocation> missing_entries;
+  std::ranges::copy_if(fetched.entries, std::back_inserter(missing_entries),
+                       std::bind_front(&RevocationSet::is_new, &stored_states.get_signed_entries()));
+  std::ranges::copy(missing_entries, std::back_inserter(config->revocations));
+  const Credentials credentials = issue_operator_credentials(authority, std::chrono::system_clock::now());
+  Result<ImportPlan> plan =
+      add_configured_revocations(credentials, *config, options.config_path)
+          .and_then([&] { return load_grant_records(options.config_path); })
+          .and_then([&](const std::vector<GrantRecord>& records) {
+            return ImportPlanner(options, *config, authority, records, fetched).create_plan(sheet);
+          });
+  if (!plan) return tl::unexpected(plan.error());
+  RevocationList& list = credentials.get_revocations();
+  FEEDRELAY_CHECK(list.add_entries(plan->entries));
+  std::ranges::copy_if(missing_entries, std::back_inserter(plan->entries),
+                       [&](const Revocation& entry) { return list.find_entry(entry.get_subject()) == entry; });
+  return check_srt_edge_keys(options.config_path, *config, authority, plan->srt_edge_names).map([&] {
+    return PreparedImport{std::move(*config), credentials, std::move(*plan)};
+  });
 }
 
 Result<> write_plan(const ImportOptions& options, const ImportPlan& plan) {
-  const auto commit = [&] {
+  if (plan.output_files.empty())
     return plan.entries.empty() ? Result<>{} : store_entries(options.config_path, plan.entries);
-  };
-  if (plan.files.empty()) return commit();
+  // The records come first, so that no key exists whose serial is unknown.
+  std::vector<NewFile> files = plan.record_files;
+  std::ranges::copy(plan.output_files, std::back_inserter(files));
   return create_directory_tree(options.output_directory)
-      .and_then([&] { return create_directory_tree(plan.files.front().path.parent_path()); })
-      .and_then([&] { return create_files(get_journal_path(options.config_path), plan.files, commit); });
+      .and_then([&] { return create_directory_tree(files.front().path.parent_path()); })
+      .and_then([&] {
+        return create_files(get_journal_path(options.config_path), files, format_signed_revocations(plan.entries),
+                            std::bind_front(store_entry_tables, options.config_path));
+      });
+}
+
+// A new holder with one window has all of its rights in its profile.
+bool concerns_nodes(const ImportPlan& plan) {
+  return !plan.entries.empty() || plan.grants.size() > plan.output_files.size();
 }
 
 // The gateways come first and pass the entries on, so that this host does not send each node all of them.
 Result<NodeOutcomes> distribute_plan(const PreparedImport& prepared) {
   const ImportPlan& plan = prepared.plan;
-  const auto send_to = [&](std::span<const NodeConfig> nodes, const std::vector<std::string>& subjects) {
-    return send_entries(prepared.credentials, nodes, subjects,
-                        plan.amendments.count > 0 ? std::optional(plan.amendments) : std::nullopt);
+  const auto send_to = [&](std::span<const NodeConfig> nodes, std::vector<std::string> subjects) {
+    std::ranges::copy(plan.undelivered_subjects, std::back_inserter(subjects));
+    return send_entries(prepared.credentials, nodes, subjects, plan.amendments);
   };
   return send_to(select_gateways(prepared.config.nodes), plan.srt_subjects).and_then([&](const NodeOutcomes&) {
     // Entries travel in order, the newest first, so these two stand for all SRT grants.
@@ -328,20 +419,33 @@ void print_plan(const ImportOptions& options, const ImportPlan& plan, const Node
 }  // namespace
 
 ExitStatus run_import(const ImportOptions& options) {
-  const auto report_rejection = [](ExitStatus status, const Error& error) {
-    return report_failure_lines(status, {error.message + "\nnothing was imported"});
+  const auto report_rejection = [&](ExitStatus status, const Error& error) {
+    std::error_code ignored;
+    const bool is_unfinished = status == ExitStatus::kFailure && exists(get_journal_path(options.config_path), ignored);
+    return report_failure_lines(
+        status, {error.message +
+                 (is_unfinished ? "\nthe import is unfinished; repeat this command" : "\nnothing was imported")});
   };
   const Result<RightsSheet> sheet = load_sheet(options);
   if (!sheet) return report_rejection(ExitStatus::kBadUsage, sheet.error());
   for (const std::string& column : sheet->ignored_columns) spdlog::warn("ignoring column {}", quote_text(column));
+  const Result<Authority> authority = load_authority(options.config_path);
+  if (!authority) return report_rejection(ExitStatus::kBadUsage, authority.error());
   FileDescriptor lock = lock_config_directory(options.config_path);
-  const Result<PreparedImport> prepared = prepare_import(options, *sheet);
+  if (const Result<> recovered = recover_import(options); !recovered)
+    return report_rejection(ExitStatus::kFailure, recovered.error());
+  // A revocation must not wait for the gateways' answers.
+  lock = {};
+  const Result<FetchedEntries> fetched = fetch_holder_entries(options, *authority, *sheet);
+  if (!fetched) return report_rejection(ExitStatus::kBadUsage, fetched.error());
+  lock = lock_config_directory(options.config_path);
+  const Result<PreparedImport> prepared = prepare_import(options, *authority, *sheet, *fetched);
   if (!prepared) return report_rejection(ExitStatus::kBadUsage, prepared.error());
   const ImportPlan& plan = prepared->plan;
   if (const Result<> written = options.is_dry_run ? Result<>{} : write_plan(options, plan); !written)
     return report_rejection(ExitStatus::kFailure, written.error());
   lock = {};
-  if (options.is_dry_run || (plan.amendments.count == 0 && plan.srt_subjects.empty())) {
+  if (options.is_dry_run || !concerns_nodes(plan)) {
     print_plan(options, plan, {});
     return ExitStatus::kSuccess;
   }

@@ -13,8 +13,6 @@
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/revocation_file.h"
-#include "operations/admin/text_file.h"
-#include "platform/host_resolver.h"
 
 namespace feedrelay {
 namespace {
@@ -33,7 +31,7 @@ struct RevokeOptions {
 };
 
 struct Revision {
-  std::string text;  // Of network.toml.
+  std::vector<Revocation> entries;  // The new ones.
   NetworkConfig config;
   StateTarget target;
   std::vector<std::string> subjects;  // Of the target, and of the unsigned entries that have been signed.
@@ -79,9 +77,7 @@ Result<StateTarget> resolve_target(const RevokeOptions& options, const NetworkCo
 }
 
 Result<Revision> prepare_revision(const RevokeOptions& options) {
-  Result<std::string> text = read_text_file(options.config_path);
-  if (!text) return tl::unexpected(text.error());
-  Result<NetworkConfig> config = parse_network_config(*text, options.config_path, resolve_host);
+  Result<NetworkConfig> config = load_network_config(options.config_path);
   if (!config) return tl::unexpected(config.error());
   const Result<Authority> authority = load_authority(options.config_path);
   if (!authority) return tl::unexpected(authority.error());
@@ -104,13 +100,15 @@ Result<Revision> prepare_revision(const RevokeOptions& options) {
   for (const Revocation& entry : entries) {
     if (std::ranges::count(config->revoked_serials, entry.serial) > 0) subjects.push_back(entry.serial);
   }
-  *text += format_signed_revocations(entries);
-  config = parse_network_config(*text, options.config_path + " with the revocation appended", resolve_host);
-  if (!config) return tl::unexpected(config.error());
+  std::ranges::copy(entries, std::back_inserter(config->revocations));
   const Credentials credentials = issue_operator_credentials(*authority, now);
   return add_configured_revocations(credentials, *config, options.config_path).map([&] {
-    return Revision{std::move(*text),    std::move(*config), std::move(*target),
-                    std::move(subjects), credentials,        std::ranges::any_of(*records, &GrantRecord::is_token)};
+    return Revision{entries,
+                    std::move(*config),
+                    std::move(*target),
+                    std::move(subjects),
+                    credentials,
+                    std::ranges::any_of(*records, &GrantRecord::is_token)};
   });
 }
 
@@ -153,7 +151,7 @@ ExitStatus run_revoke(const RevokeOptions& options) {
     FileDescriptor lock = lock_config_directory(options.config_path);
     const Result<Revision> revision = prepare_revision(options);
     if (!revision) return report_failure(ExitStatus::kBadUsage, revision.error());
-    const Result<> replaced = replace_text_file(options.config_path, revision->text);
+    const Result<> replaced = store_entries(options.config_path, revision->entries);
     if (!replaced) return report_failure(ExitStatus::kFailure, replaced.error());
     lock = {};
 

@@ -53,6 +53,7 @@ Result<PreparedSrtGrant> prepare_srt_grant(const std::string& config_path, const
     if (!key)
       return tl::unexpected(key.error().add_context(fmt::format("--srt needs the key of edge \"{}\"", edge.name)));
     edge_keys.push_back(*key);
+    grant.edge_names.insert(edge.name);
     grant.urls += fmt::format("srt://{}?passphrase={}&streamid=#!::u={},r=FEED\n",
                               edge.get_srt_dial_address().to_string(), derive_srt_passphrase(holder), identity.name);
   }
@@ -67,6 +68,44 @@ Result<PreparedSrtGrant> prepare_srt_grant(const std::string& config_path, const
   });
 }
 
+Result<> check_srt_edge_keys(const std::string& config_path, const NetworkConfig& config, const Authority& authority,
+                             const std::set<std::string>& edge_names) {
+  if (edge_names.empty()) return {};
+  std::vector<NodeConfig> edges;
+  std::ranges::copy_if(config.nodes, std::back_inserter(edges),
+                       [&](const NodeConfig& node) { return edge_names.contains(node.name); });
+  const Result<std::map<std::string, std::string>> running_serials = fetch_node_serials(authority, edges);
+  if (!running_serials) return tl::unexpected(running_serials.error());
+  const CertificateStates states(config);
+  for (const std::string& name : edge_names) {
+    const Result<Credentials> key = load_node_credentials(config_path, name);
+    if (!key) return tl::unexpected(key.error());
+    const std::string& serial = key->get_identity().serial;
+    const std::string path = get_node_key_path(config_path, name);
+    if (states.find_state(key->get_identity()) == CertificateState::kRevoked)
+      return make_error("--srt needs the key of edge \"{}\", and {} is revoked; replace it", name, path);
+    if (const auto running = running_serials->find(name); running != running_serials->end()) {
+      if (running->second == serial) continue;
+      return make_error(
+          "--srt needs the key with which edge \"{}\" runs, serial {}, and {} has {}; copy that file "
+          "from the edge's host, or restart the edge with this one",
+          name, running->second, path, serial);
+    }
+    const Result<std::vector<GrantRecord>> records = load_grant_records(config_path);
+    if (!records) return tl::unexpected(records.error());
+    for (const GrantRecord& record : *records) {
+      if (!record.is_node || record.name != name || record.serial == serial ||
+          states.find_state(record.to_identity()) == CertificateState::kRevoked)
+        continue;
+      return make_error(
+          "--srt needs the key of edge \"{}\", which does not answer and may have serial {} in place of "
+          "{}; start the edge, or revoke that serial",
+          name, record.serial, path);
+    }
+  }
+  return {};
+}
+
 ExitStatus issue_srt_grant(const std::string& config_path, const NetworkConfig& config, const Authority& authority,
                            const Credentials& holder, const std::string& output_path) {
   const Credentials credentials = issue_operator_credentials(authority, std::chrono::system_clock::now());
@@ -74,6 +113,8 @@ ExitStatus issue_srt_grant(const std::string& config_path, const NetworkConfig& 
     return prepare_srt_grant(config_path, config, authority, holder);
   });
   if (!grant) return report_failure(ExitStatus::kBadUsage, grant.error());
+  if (const Result<> checked = check_srt_edge_keys(config_path, config, authority, grant->edge_names); !checked)
+    return report_failure(ExitStatus::kBadUsage, checked.error());
   FEEDRELAY_CHECK(credentials.get_revocations().add_entries({&grant->entry, 1}));
   // No URL exists that network.toml lacks.
   const auto save_grant = [&] {

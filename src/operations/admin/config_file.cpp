@@ -212,6 +212,16 @@ Result<NetworkConfig> load_network_config(const std::filesystem::path& path) {
       [&](const std::string& text) { return parse_network_config(text, path, resolve_host); });
 }
 
+Result<> store_entries(const std::filesystem::path& config_path, std::span<const Revocation> entries) {
+  return read_text_file(config_path).and_then([&](const std::string& text) -> Result<> {
+    const std::string merged = merge_signed_revocations(text, entries);
+    if (merged.size() > kMaxTextFileBytes)
+      return make_error("{} would exceed {} bytes", config_path.string(), kMaxTextFileBytes);
+    return parse_network_config(merged, config_path.string() + " with the new entries", resolve_host)
+        .and_then([&](const NetworkConfig&) { return replace_text_file(config_path, merged); });
+  });
+}
+
 std::string format_network_config(const NetworkConfig& config) {
   std::string text = format_settings(config);
   for (const NodeConfig& node : config.nodes) text += format_node(node);

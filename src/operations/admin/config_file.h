@@ -16,6 +16,8 @@ Result<NetworkConfig> parse_network_config(std::string_view text, std::string fi
                                            const HostResolver& resolver = {});
 // Resolves host names, and may block for that.
 Result<NetworkConfig> load_network_config(const std::filesystem::path& path);
+// Adds `entries` to the file, unless load_network_config would reject the result. The caller excludes other writers.
+Result<> store_entries(const std::filesystem::path& config_path, std::span<const Revocation> entries);
 // The inverse of parse_network_config.
 std::string format_network_config(const NetworkConfig& config);
 

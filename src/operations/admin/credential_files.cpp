@@ -81,8 +81,15 @@ std::string format_profile(const Profile& profile) {
          format_credentials(profile.credentials);
 }
 
+Result<std::string> format_checked_profile(const Profile& profile, std::string file_name) {
+  std::string text = format_profile(profile);
+  return parse_profile(text, std::move(file_name)).map([&](const Profile&) { return std::move(text); });
+}
+
 Result<> save_profile(const std::filesystem::path& path, const Profile& profile) {
-  return create_text_file(path, format_profile(profile), kPrivateFileMode);
+  return format_checked_profile(profile, path).and_then([&](const std::string& text) {
+    return create_text_file(path, text, kPrivateFileMode);
+  });
 }
 
 std::filesystem::path get_node_key_path(const std::filesystem::path& config_path, std::string_view node_name) {

@@ -23,6 +23,8 @@ Result<Profile> load_profile(const std::filesystem::path& path);
 // The credentials of `profile`, which was loaded from `path`, with their revocation cache open.
 Credentials open_client_credentials(const Profile& profile, const std::filesystem::path& path);
 std::string format_profile(const Profile& profile);
+// Fails if parse_profile would reject the text.
+Result<std::string> format_checked_profile(const Profile& profile, std::string file_name);
 // Fails if the file exists.
 Result<> save_profile(const std::filesystem::path& path, const Profile& profile);
 

@@ -31,7 +31,7 @@ Properties list_grant_properties(const Identity& identity) {
     if (!value.empty()) properties.emplace_back(key, std::move(value));
   };
   const bool lists_window = !has_several_windows(identity);
-  if (lists_window && grant.not_before != WallTime{})
+  if (lists_window && (grant.not_before != WallTime{} || grant.is_start_implicit))
     add_property(grant.is_start_implicit ? "replay_from" : "not_before",
                  format_record_time(identity.amendment ? identity.amendment->windows[0].start : grant.not_before));
   add_property("region", grant.region);
@@ -84,6 +84,9 @@ Result<GrantRecord> parse_record(const std::filesystem::path& path, const std::s
     if (!parse_property(property.first, property.second, record))
       return make_error("{} is damaged; its `{}:` line is invalid", path.string(), property.first);
   }
+  // Skipping it would leave a certificate in force when its name is revoked.
+  if (record.serial != path.stem() || !validate_name(record.name))
+    return make_error("{} is damaged; expected a `client:` or `node:` line and its serial", path.string());
   return record;
 }
 
@@ -125,16 +128,18 @@ std::filesystem::path get_grant_record_path(const std::filesystem::path& config_
   return get_record_directory(config_path) / (serial + ".txt");
 }
 
-std::string format_grant_record(const Identity& identity) {
-  return describe_identity(identity) + fmt::format("issued: {}\n", format_record_time(identity.issue_time));
+Result<std::string> format_grant_record(const Identity& identity) {
+  std::string text = describe_identity(identity) + fmt::format("issued: {}\n", format_record_time(identity.issue_time));
+  return parse_record(identity.serial + ".txt", text).map([&](const GrantRecord&) { return std::move(text); });
 }
 
 Result<> save_recorded_key(const std::filesystem::path& config_path, const Identity& identity,
                            const std::filesystem::path& key_path, const std::function<Result<>()>& save_key) {
   const std::filesystem::path path = get_grant_record_path(config_path, identity.serial);
-  const std::string text = format_grant_record(identity);
+  const Result<std::string> text = format_grant_record(identity);
+  if (!text) return tl::unexpected(text.error());
   Result<> saved = create_directory_tree(path.parent_path())
-                       .and_then([&] { return create_text_file(path, text); })
+                       .and_then([&] { return create_text_file(path, *text); })
                        .and_then(save_key);
   if (std::error_code error; !saved && !exists(key_path, error)) remove(path, error);
   return saved;
@@ -148,9 +153,6 @@ Result<std::vector<GrantRecord>> load_grant_records(const std::filesystem::path&
     if (path.extension() != ".txt" || !parse_serial(path.stem().string())) continue;
     const Result<GrantRecord> record = read_text_file(path).and_then(std::bind_front(parse_record, path));
     if (!record) return tl::unexpected(record.error());
-    // Skipping it would leave a certificate in force when its name is revoked.
-    if (record->serial != path.stem() || !validate_name(record->name))
-      return make_error("{} is damaged; expected a `client:` or `node:` line and its serial", path.string());
     records.push_back(*record);
   }
   std::ranges::sort(records, {}, [](const GrantRecord& record) {

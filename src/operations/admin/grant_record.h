@@ -35,7 +35,8 @@ std::string summarize_rights(const Identity& client);
 std::string describe_window(const RightsWindow& window);
 
 std::filesystem::path get_grant_record_path(const std::filesystem::path& config_path, const std::string& serial);
-std::string format_grant_record(const Identity& identity);
+// Fails if load_grant_records would reject the text.
+Result<std::string> format_grant_record(const Identity& identity);
 
 // Writes grants/SERIAL.txt, in the directory of the network.toml at `config_path`, and then calls `save_key`, so that
 // no key exists whose serial is unknown. If that fails and leaves no file at `key_path`, the record is removed again.

@@ -46,10 +46,8 @@ Result<EnrollmentState> read_enrollment(const TomlDocument& document) {
   return document.finish().map([&] { return std::move(state); });
 }
 
-}  // namespace
-
-Result<TokenFile> load_token_file(const std::filesystem::path& path) {
-  return TomlDocument::load(path).and_then([&](const TomlDocument& document) -> Result<TokenFile> {
+Result<TokenFile> parse_token_file(const std::filesystem::path& path, const std::string& text) {
+  return TomlDocument::parse(text, path).and_then([&](const TomlDocument& document) -> Result<TokenFile> {
     const TomlValue root = document.get_root();
     const TomlValue table = root["token"];
     if (!table) return make_error("{} is not a join token; expected a file from `feedrelay token`", path.string());
@@ -67,14 +65,21 @@ Result<TokenFile> load_token_file(const std::filesystem::path& path) {
   });
 }
 
+}  // namespace
+
+Result<TokenFile> load_token_file(const std::filesystem::path& path) {
+  return read_text_file(path).and_then(std::bind_front(parse_token_file, path));
+}
+
 Result<> save_token_file(const std::filesystem::path& path, const TokenFile& file) {
-  return create_text_file(path,
-                          "# A feedrelay join token. Its holder can add edges, and so read feeds: keep it secret.\n" +
-                              format_contacts("gateways", file.gateways) + format_signed_revocations(file.revocations) +
-                              "\n[token]\n" + format_base64("statement", file.token.statement) +
-                              format_pem("trust_anchor", file.token.trust_anchor) +
-                              format_pem("private_key", file.token.private_key),
-                          kPrivateFileMode);
+  const std::string text = "# A feedrelay join token. Its holder can add edges, and so read feeds: keep it secret.\n" +
+                           format_contacts("gateways", file.gateways) + format_signed_revocations(file.revocations) +
+                           "\n[token]\n" + format_base64("statement", file.token.statement) +
+                           format_pem("trust_anchor", file.token.trust_anchor) +
+                           format_pem("private_key", file.token.private_key);
+  return parse_token_file(path, text).and_then([&](const TokenFile&) {
+    return create_text_file(path, text, kPrivateFileMode);
+  });
 }
 
 Result<EdgeStateDirectory> EdgeStateDirectory::open(const std::filesystem::path& path) {
@@ -116,8 +121,11 @@ void EdgeStateDirectory::save_enrollment(const EnrollmentState& state) {
     text += fmt::format("\n[[receipts]]\ngateway = {}\n{}", quote_toml_string(gateway),
                         format_base64("signature", receipt));
   if (std::exchange(enrollment_text_, text) == text) return;
-  if (const Result<> saved = replace_text_file(get_enrollment_path(), text); !saved)
-    spdlog::warn("{}; this edge may be unable to restart after its token's expiry", saved.error().message);
+  const Result<> saved =
+      TomlDocument::parse(text, get_enrollment_path()).and_then(read_enrollment).and_then([&](const EnrollmentState&) {
+        return replace_text_file(get_enrollment_path(), text);
+      });
+  if (!saved) spdlog::warn("{}; this edge may be unable to restart after its token's expiry", saved.error().message);
 }
 
 std::vector<NodeContact> list_gateways(const NetworkConfig& config, const std::string& region) {

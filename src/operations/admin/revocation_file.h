@@ -25,9 +25,11 @@ std::vector<Revocation> read_signed_revocations(const TomlValue& array);
 // Appends those of `array` to `entries`.
 void read_srt_grants(const TomlValue& array, std::vector<Revocation>& entries);
 void read_amendments(const TomlValue& array, std::vector<Revocation>& entries);
+// `text` has only such tables.
+Result<std::vector<Revocation>> parse_signed_entries(std::string_view text, std::string file_name);
 std::string format_signed_revocations(std::span<const Revocation> revocations);
 // `text` with `entries` appended, and without the amendments that they supersede, so that the file does not grow with
-// each import. Only tables that are exactly as format_signed_revocations wrote them are removed.
+// each import. Only tables that end with their signature and have no comment are removed.
 std::string merge_signed_revocations(std::string_view text, std::span<const Revocation> entries);
 
 // The name of `key_path` plus `suffix`, in $STATE_DIRECTORY if that is set and otherwise beside `key_path`.
@@ -35,7 +37,8 @@ std::filesystem::path get_state_path(const std::filesystem::path& key_path, std:
 
 // Adds the entries of the cache file to the list of `credentials`, stores those of a node that the file lacks, and from
 // then on rewrites the file in the background when the list changes. The file is KEY_FILE.revocations, at
-// get_state_path. A failed write is logged and repeated.
+// get_state_path. A damaged table is skipped, a file that cannot be read is not replaced, and a failed write is
+// logged and repeated.
 void open_revocation_cache(const Credentials& credentials, const std::filesystem::path& key_path);
 
 }  // namespace feedrelay

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <sstream>
@@ -35,7 +36,7 @@ namespace {
 using State = TomlDocument::State;
 
 // toml++ recurses once per segment of a dotted key, without a limit.
-constexpr size_t kMaxLineBytes = 16384;
+constexpr std::ptrdiff_t kMaxDotsPerLine = 8192;
 
 struct UnknownKey {
   const toml::table* table = nullptr;
@@ -49,8 +50,8 @@ Result<> validate_text(std::string_view text, const std::string& file_name) {
   size_t line_number = 0;
   for (const absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     ++line_number;
-    if (line.size() > kMaxLineBytes)
-      return make_error("{}:{}: line exceeds {} bytes", file_name, line_number, kMaxLineBytes);
+    if (std::count(line.begin(), line.end(), '.') > kMaxDotsPerLine)
+      return make_error("{}:{}: line has more than {} dots", file_name, line_number, kMaxDotsPerLine);
   }
   return {};
 }

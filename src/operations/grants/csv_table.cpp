@@ -100,6 +100,12 @@ size_t count_used_cells(const CsvRow& row) {
   return count;
 }
 
+// The error values of spreadsheets start with # too, such as #N/A and #REF!, but no space follows.
+bool is_comment(const CsvRow& row) {
+  const std::string& cell = row.cells.front();
+  return cell.starts_with("# ") || (cell == "#" && count_used_cells(row) == 1);
+}
+
 Result<CsvTable> read_rows(RowReader reader, CsvRow header, bool has_final_newline) {
   CsvTable table{std::move(header)};
   const size_t column_count = count_used_cells(table.header);
@@ -108,7 +114,11 @@ Result<CsvTable> read_rows(RowReader reader, CsvRow header, bool has_final_newli
     Result<CsvRow> row = reader.read_row();
     if (!row) return tl::unexpected(row.error());
     const size_t used_count = count_used_cells(*row);
-    if (used_count == 0 || row->cells.front().starts_with('#')) continue;
+    if (used_count == 0 || is_comment(*row)) continue;
+    if (used_count == 1 && row->cells.front().starts_with('#')) {
+      return make_error("line {}: {} is no valid row; a comment starts with # and a space", row->line_number,
+                        quote_text(row->cells.front()));
+    }
     if (used_count > column_count) {
       return make_error("line {}: the row has {} cells, and the header {}; put a list of feeds in quotation marks",
                         row->line_number, used_count, column_count);

@@ -17,7 +17,8 @@ struct CsvRow {
 
 struct CsvTable {
   CsvRow header;
-  // Without empty rows, comments that start with #, and repetitions of the header. Each is as long as the header.
+  // Without empty rows, comments that start with # and a space, and repetitions of the header. Each is as long as the
+  // header.
   std::vector<CsvRow> rows;
 };
 

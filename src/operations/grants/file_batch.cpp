@@ -46,23 +46,55 @@ Result<> sync_file_systems(std::span<const NewFile> files) {
   return {};
 }
 
-Result<> install_files(std::span<const NewFile> files) {
+Result<> write_files(std::span<const NewFile> files) {
   for (const NewFile& file : files) {
     if (Result<> written = write_file(file); !written) return written;
-  }
-  if (Result<> synced = sync_file_systems(files); !synced) return synced;
-  for (const NewFile& file : files) {
-    if (rename(get_temporary_path(file.path).c_str(), file.path.c_str()) != 0)
-      return make_file_error("create", file.path);
   }
   return sync_file_systems(files);
 }
 
-// A journal that returned after a power loss would roll back a finished batch.
-Result<> remove_journal(const fs::path& path) {
+Result<> sync_parent_directory(const fs::path& path) {
   const FileDescriptor directory(open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC));
-  if (unlink(path.c_str()) != 0 || fsync(directory.get()) != 0) return make_file_error("remove", path);
+  if (directory.is_open() && fsync(directory.get()) != 0) return make_file_error("sync the directory of", path);
   return {};
+}
+
+bool is_present(const fs::path& path) {
+  std::error_code error;
+  return exists(symlink_status(path, error));
+}
+
+Result<> remove_file(const fs::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+  return sync_parent_directory(path);
+}
+
+// While this file exists, the batch has to be completed. It holds the change.
+fs::path get_commit_path(const fs::path& journal_path) { return journal_path.string() + ".commit"; }
+
+// The names in one directory are on the disk before any in the next.
+Result<> complete_batch(const fs::path& journal_path, std::span<const fs::path> paths) {
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const fs::path& path = paths[index];
+    const fs::path temporary_path = get_temporary_path(path);
+    if (is_present(path) && is_present(temporary_path)) {
+      spdlog::warn("{} exists, so the import's file remains as {}", path.string(), temporary_path.string());
+    } else if (!is_present(path) && rename(temporary_path.c_str(), path.c_str()) != 0) {
+      if (errno != ENOENT) return make_file_error("create", path);
+      spdlog::warn("{} was moved or deleted; if it is lost, issue another with `feedrelay grant`", path.string());
+    }
+    if (index + 1 < paths.size() && paths[index + 1].parent_path() == path.parent_path()) continue;
+    if (Result<> synced = sync_parent_directory(path); !synced) return synced;
+  }
+  return remove_file(get_commit_path(journal_path)).and_then([&] { return remove_file(journal_path); });
+}
+
+// Removes only files that never had their names.
+Result<> discard_batch(const fs::path& journal_path, std::span<const fs::path> paths) {
+  return remove_file(get_commit_path(journal_path)).and_then([&] {
+    for (const fs::path& path : paths) unlink(get_temporary_path(path).c_str());
+    return remove_file(journal_path);
+  });
 }
 
 // Handlers, because any thread of the process may receive a signal.
@@ -87,35 +119,39 @@ class DeferredSignals {
 
 }  // namespace
 
-Result<> create_files(const fs::path& journal_path, std::span<const NewFile> files,
-                      const std::function<Result<>()>& commit) {
+Result<> create_files(const fs::path& journal_path, std::span<const NewFile> files, const std::string& change,
+                      const ChangeApplier& apply_change) {
   const DeferredSignals signals;
   std::string journal;
+  std::vector<fs::path> paths;
   for (const NewFile& file : files) {
-    if (std::error_code error; exists(symlink_status(file.path, error)))
-      return make_error("{} already exists", file.path.string());
-    journal += absolute(file.path).string() + '\0';
+    if (is_present(file.path)) return make_error("{} already exists", file.path.string());
+    journal += paths.emplace_back(absolute(file.path)).string() + '\0';
   }
   if (Result<> recorded = create_text_file(journal_path, journal); !recorded) return recorded;
-  Result<> result = install_files(files).and_then(commit);
-  if (result) return remove_journal(journal_path);
-  if (const Result<> removed = roll_back_files(journal_path); !removed)
+  Result<> result = write_files(files)
+                        .and_then([&] { return replace_text_file(get_commit_path(journal_path), change); })
+                        .and_then([&] { return apply_change(change); });
+  if (result) return complete_batch(journal_path, paths);
+  if (const Result<> removed = discard_batch(journal_path, paths); !removed)
     result.error().message += "; " + removed.error().message;
   return result;
 }
 
-Result<> roll_back_files(const fs::path& journal_path) {
-  if (std::error_code error; !exists(journal_path, error)) return {};
-  spdlog::warn("removing the files that {} lists", journal_path.string());
-  return read_text_file(journal_path).and_then([&](const std::string& journal) -> Result<> {
-    std::vector<std::string> paths = absl::StrSplit(journal, absl::ByChar('\0'), absl::SkipEmpty());
-    std::ranges::reverse(paths);
-    for (const std::string& path : paths) {
-      unlink(get_temporary_path(path).c_str());
-      if (unlink(path.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR) return make_file_error("remove", path);
-    }
-    return remove_journal(journal_path);
-  });
+Result<> recover_files(const fs::path& journal_path, const ChangeApplier& apply_change) {
+  if (!is_present(journal_path)) return {};
+  const Result<std::string> journal = read_text_file(journal_path, SIZE_MAX);
+  if (!journal) return tl::unexpected(journal.error());
+  const std::vector<std::string> names = absl::StrSplit(*journal, absl::ByChar('\0'), absl::SkipEmpty());
+  const std::vector<fs::path> paths(names.begin(), names.end());
+  if (const fs::path commit_path = get_commit_path(journal_path); is_present(commit_path)) {
+    if (Result<> applied = read_text_file(commit_path, SIZE_MAX).and_then(apply_change); !applied) return applied;
+  } else if (paths.empty() || !is_present(paths.front())) {
+    spdlog::warn("discarding the interrupted import of {}", journal_path.string());
+    return discard_batch(journal_path, paths);
+  }
+  spdlog::warn("completing the interrupted import of {}", journal_path.string());
+  return complete_batch(journal_path, paths);
 }
 
 }  // namespace feedrelay

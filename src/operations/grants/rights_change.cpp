@@ -58,12 +58,10 @@ Result<> change_window(RightsWindow& window, const RightsChange& change, bool is
   }
   if (window.feeds.empty())
     return make_error("a window would have no feed; pass --feeds or --remove-window, or use `feedrelay suspend`");
-  if (change.not_before) {
-    window.start = *change.not_before;
-    window.is_start_implicit = false;
-  }
+  const bool starts_at_zero = window.start == WallTime{} && (window.allows_replay || window.is_start_implicit);
   window.end = change.expiry.value_or(window.end);
   window.allows_replay = !is_for_publisher && change.allows_replay.value_or(window.allows_replay);
+  if (change.not_before || starts_at_zero) set_window_start(window, change.not_before.value_or(WallTime{}));
   if (window.start < window.end) return {};
   return make_error("a window would start at {} and end at {}; pass both --not-before and --expires",
                     format_record_time(window.start), format_record_time(window.end));
@@ -83,8 +81,9 @@ Result<> change_windows(Rights& rights, const RightsChange& change, WallTime now
   if (!indexes) return tl::unexpected(indexes.error());
   for (const size_t index : *indexes) {
     RightsWindow& window = rights.windows[index];
-    // A live-only grant has no start, and would otherwise reach every recording.
-    if (change.allows_replay.value_or(false) && !window.allows_replay && window.start == WallTime{}) {
+    // A live-only grant without a start would otherwise reach every recording.
+    if (change.allows_replay.value_or(false) && !window.allows_replay && window.start == WallTime{} &&
+        !window.is_start_implicit) {
       window.start = now;
       window.is_start_implicit = true;
     }
@@ -123,6 +122,11 @@ Result<Rights> apply_rights_change(Rights rights, const RightsChange& change, Wa
   if (rights.windows.empty()) return make_error("no window would remain; use `feedrelay suspend` or `revoke`");
   normalize_windows(rights);
   return rights;
+}
+
+void set_window_start(RightsWindow& window, WallTime start) {
+  window.start = start;
+  window.is_start_implicit = start == WallTime{} && !window.allows_replay;
 }
 
 void normalize_windows(Rights& rights) {

@@ -29,6 +29,9 @@ struct RightsChange {
 
 // The windows of the result are in the order of their starts.
 Result<Rights> apply_rights_change(Rights rights, const RightsChange& change, WallTime now);
+// For a start that the operator has named, once `window.allows_replay` is set. A live-only window that starts at 0 gets
+// is_start_implicit, which changes none of its rights and distinguishes it from one without a start.
+void set_window_start(RightsWindow& window, WallTime start);
 // Sorts the windows, removes repeated ones, and rounds each inwards to whole milliseconds.
 void normalize_windows(Rights& rights);
 

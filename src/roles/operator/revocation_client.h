@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,7 +24,8 @@ class RevocationClient final : public Node {
     kConfirmed,    // For each subject, it has this client's entry or a newer one in force and on its disk.
   };
 
-  // The amendments of one import, which are too many for a query each.
+  // The amendments of one import, which are too many for a query each. With a batch, even an empty one, a node
+  // confirms only once it also holds all earlier entries, which may be those of an import that is repeated.
   struct AmendmentBatch {
     uint64_t version = 0;
     size_t count = 0;
@@ -39,12 +41,14 @@ class RevocationClient final : public Node {
   // True once each node has an outcome.
   bool is_finished() const;
   std::vector<std::string> list_nodes(Outcome outcome) const;
+  // The certificates with which the nodes have answered, by name.
+  std::map<std::string, std::string> list_node_serials() const;
 
  private:
   class Session;
 
   std::vector<RevocationQueryFrame> queries_;
-  size_t batch_size_ = 0;
+  std::optional<AmendmentBatch> batch_;
   Endpoint endpoint_;
   std::list<Session> sessions_;
 };

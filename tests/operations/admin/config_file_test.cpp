@@ -102,7 +102,9 @@ TEST(ConfigFile, QuotesInvalidUtf8AndShortensLongValues) {
 
 TEST(ConfigFile, RefusesEmptyAndOversizedInput) {
   EXPECT_EQ(parse_network_config("", "a").error().message, "a:1: nodes: expected at least one [[nodes]] table");
-  EXPECT_EQ(parse_network_config(std::string(20'000, 'a'), "a").error().message, "a:1: line exceeds 16384 bytes");
+  std::string dotted_key;
+  while (dotted_key.size() < 20'000) dotted_key += "a.";
+  EXPECT_EQ(parse_network_config(dotted_key + "a = 1", "a").error().message, "a:1: line has more than 8192 dots");
   EXPECT_EQ(load_network_config("/dev/zero").error().message, "/dev/zero exceeds 16777216 bytes");
 }
 

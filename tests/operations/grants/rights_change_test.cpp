@@ -55,5 +55,13 @@ TEST(RightsChangeTest, NewReplayRightsReachNoEarlierRecording) {
   EXPECT_EQ(rights.windows[0], (RightsWindow{{"a"}, at_hour(1), at_hour(2), true, true}));
 }
 
+TEST(RightsChangeTest, AStartOfZeroOutlastsAWithdrawalOfReplay) {
+  const Rights original{{{{"a"}, {}, at_hour(2), true}}};
+  Rights rights = original;
+  for (const RightsChange& change : {RightsChange{.allows_replay = false}, {.feeds = {"a"}}, {.allows_replay = true}})
+    rights = apply_rights_change(rights, change, at_hour(1)).value();
+  EXPECT_EQ(rights, original);
+}
+
 }  // namespace
 }  // namespace feedrelay
