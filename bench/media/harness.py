@@ -58,8 +58,9 @@ def sleep_until(monotonic_s: float) -> None:
 
 
 def read_cpu_seconds(process: Process) -> float:
-    """User plus system time of all threads."""
-    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    """User plus system time of all threads, including those of a RIST worker."""
+    workers = subprocess.run(["pgrep", "--parent", str(process.pid)], capture_output=True, text=True).stdout.split()
+    paths = [path for pid in [process.pid, *workers] for path in Path(f"/proc/{pid}/task").glob("*/schedstat")]
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 

@@ -6,6 +6,7 @@
 #include "media/common/input.h"
 #include "media/common/output.h"
 #include "media/endpoints/factory.h"
+#include "media/rist/rist_worker.h"
 #include "platform/clock.h"
 #include "platform/signal_watcher.h"
 
@@ -58,6 +59,7 @@ void check_recording(const StreamSchedule& schedule) {
 }  // namespace feedrelay::bench
 
 int main(int argument_count, char** arguments) {
+  feedrelay::run_rist_worker_if_requested(argument_count, arguments);
   using namespace feedrelay::bench;
   CLI::App program("Sends the test stream, or checks it and prints a JSON report at SIGTERM.");
   StreamSchedule schedule;

@@ -11,6 +11,7 @@ import pytest
 from live_feed import Subscription
 from local_network import read_events, wait_until
 from test_archive import Recording
+from test_rist_worker import list_workers
 
 
 def start_publisher(network, *input_options):
@@ -57,10 +58,13 @@ def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     subscription = Subscription(network, "subscriber").start_subscriber()
     send_stream(recording, 5)
     event_count = len(read_events(subscription.events_path, "source_silent"))
+    process_ids = [network.processes["publisher"].pid, *list_workers(network.processes["publisher"])]
     for _ in range(2):
-        network.processes["publisher"].send_signal(signal.SIGSTOP)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
         send_stream(recording, 3)
-        network.processes["publisher"].send_signal(signal.SIGCONT)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
         send_stream(recording, 5)
     assert read_events(subscription.events_path, "source_silent")[event_count:] == []
 
@@ -68,7 +72,8 @@ def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
 def test_an_encrypted_rist_listener_ends_the_threads_of_past_encoders(network):
     address = f"{network.host}:7000?secret=abcdefghijk&aes-type=128"
     recording = start_publisher(network, "--input", f"rist://@{address}")
-    task_directory = f"/proc/{network.processes['publisher'].pid}/task"
+    [worker] = list_workers(network.processes["publisher"])
+    task_directory = f"/proc/{worker}/task"
     initial_count = len(os.listdir(task_directory))
     for duration_s in [0.02, 0.1, 0.3, 0.8] * 5:
         start_rist_encoder(recording, f"rist://{address}")

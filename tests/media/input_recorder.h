@@ -30,6 +30,7 @@ class InputRecorder final : public InputListener {
   void on_discard(Instant /*now*/, uint64_t count, const std::string& /*reason*/) override { discard_count += count; }
   void on_loss(Instant /*now*/, uint64_t count) override { lost_count += count; }
   void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) override { ++unknown_loss_count; }
+  void on_stall(Instant /*end_time*/) override { ++stall_count; }
   void on_end(Instant /*now*/, const Result<>& result) override { end_result = result; }
   Duration get_read_interval() const override { return read_interval; }
 
@@ -53,6 +54,7 @@ class InputRecorder final : public InputListener {
   uint64_t lost_count = 0;
   uint64_t unknown_loss_count = 0;
   uint64_t discard_count = 0;
+  uint64_t stall_count = 0;
   std::optional<Result<>> end_result;
 
  private:

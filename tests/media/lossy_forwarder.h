@@ -29,6 +29,8 @@ class LossyForwarder {
   std::atomic<int> dropped_last_byte = -1;       // Datagrams that end with this byte are dropped,
   std::atomic<size_t> min_dropped_bytes = 1001;  // unless they are smaller than this.
   std::atomic<size_t> drop_count = 0;
+  std::atomic<size_t> damaged_offset =
+      0;  // Unless it is 0, the next datagram of over 1,000 bytes gets a wrong bit there.
 
  private:
   void forward_datagrams() {
@@ -44,8 +46,12 @@ class LossyForwarder {
           ++drop_count;
           continue;
         }
+        Buffer bytes(datagram.body.data(), datagram.body.data() + datagram.get_size());
+        if (const size_t offset = bytes.size() > 1000 ? damaged_offset.exchange(0) : 0; offset > 0)
+          bytes[offset] ^= 0x20;
+        const Datagram copy{bytes};
         for (const Route& destination : is_reply ? callers_ : std::set{target})
-          send_datagrams(socket_, destination, {&datagram, 1}, counters);
+          send_datagrams(socket_, destination, {&copy, 1}, counters);
       }
     });
   }

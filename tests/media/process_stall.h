@@ -1,4 +1,4 @@
-// Suspends the test's own process, as a host does that is short of CPU time.
+// Suspends the test's own process and its RIST workers, as a host does that is short of CPU time.
 #pragma once
 
 #include <unistd.h>
@@ -9,7 +9,9 @@
 namespace feedrelay {
 
 inline void stall_process(Duration duration) {
-  ASSERT_TRUE(run_shell(fmt::format("kill -STOP {0}; sleep {1}; kill -CONT {0}", getpid(), to_seconds(duration))));
+  ASSERT_TRUE(run_shell(
+      fmt::format("ids=\"{0} $(pgrep --parent {0} --exact rist-worker)\"; kill -STOP $ids; sleep {1}; kill -CONT $ids",
+                  getpid(), to_seconds(duration))));
 }
 
 }  // namespace feedrelay

@@ -22,6 +22,12 @@ void PacketPoster::post_unknown_loss(std::string reason) const {
   });
 }
 
+void PacketPoster::post_stall(Duration duration) const {
+  loop_.post([weak_listener = std::weak_ptr(listener_), duration](Instant now) {
+    if (const auto listener = weak_listener.lock()) (*listener)->on_stall(now + duration);
+  });
+}
+
 void PacketPoster::post_discard(uint64_t count, std::string reason) const {
   loop_.post([weak_listener = std::weak_ptr(listener_), count, reason = std::move(reason)](Instant now) {
     if (const auto listener = weak_listener.lock()) (*listener)->on_discard(now, count, reason);

@@ -10,6 +10,8 @@
 namespace feedrelay {
 
 inline constexpr Duration kMinReadInterval = 1ms;
+// After an input has given up a connection, the encoder has this long to deliver again, besides the latency.
+inline constexpr Duration kReconnectionTimeout = 3s;
 
 // Called on the loop's thread. It must outlive the input, and must not destroy the input.
 class InputListener {
@@ -23,6 +25,8 @@ class InputListener {
   virtual void on_loss(Instant /*now*/, uint64_t /*count*/) {}
   // The sender may have lost packets whose number the protocol does not tell. `reason` is a clause, for the log.
   virtual void on_unknown_loss(Instant /*now*/, const std::string& /*reason*/) {}
+  // The input has packets that it cannot release. Until `end_time` or the next packet, the encoder is not silent.
+  virtual void on_stall(Instant /*end_time*/) {}
   // The end of a file, or an error. A network peer that disconnects is neither: it may return.
   virtual void on_end(Instant now, const Result<>& result) = 0;
   // While datagrams keep coming, they may be read at this interval instead of one per wake-up. Their arrival times stay
@@ -58,6 +62,7 @@ class PacketPoster {
   void post_packets(InputPackets packets) const;
   void post_loss(uint64_t count) const;
   void post_unknown_loss(std::string reason) const;
+  void post_stall(Duration duration) const;
   void post_discard(uint64_t count, std::string reason) const;
 
  private:

@@ -25,6 +25,8 @@ class SingleSourceInput final : public Input, public InputListener {
 
   void on_packets(Instant now, InputPackets packets) override;
   void on_discard(Instant now, uint64_t count, const std::string& reason) override;
+  void on_unknown_loss(Instant now, const std::string& reason) override { listener_.on_unknown_loss(now, reason); }
+  void on_stall(Instant end_time) override { listener_.on_stall(end_time); }
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
   Duration get_read_interval() const override { return listener_.get_read_interval(); }
 

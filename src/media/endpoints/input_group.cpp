@@ -86,6 +86,9 @@ Duration InputGroup::get_receive_delay() const {
 Instant InputGroup::get_unread_time() const {
   Instant time = kNever;
   for (const Member& member : members_) time = std::min(time, member.input->get_unread_time());
+  for (const InputHealth& health : healths_) {
+    if (health.get_state() == InputState::kStalled) time = std::min(time, health.get_content_time());
+  }
   return time;
 }
 

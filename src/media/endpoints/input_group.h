@@ -55,7 +55,7 @@ class InputGroup {
   void start(DataRate declared_rate);
   // After this long, the inputs have delivered what they have received by now.
   Duration get_receive_delay() const;
-  // The earliest of Input::get_unread_time.
+  // The earliest of Input::get_unread_time, and of the last content of the stalled inputs.
   Instant get_unread_time() const;
   void close_inputs();
   bool is_open() const { return !members_.empty(); }
@@ -82,6 +82,7 @@ class InputGroup {
     void on_unknown_loss(Instant /*now*/, const std::string& reason) override {
       group.losses_.add_unknown_loss(reason);
     }
+    void on_stall(Instant end_time) override { group.healths_[index].note_input_stall(end_time); }
     void on_end(Instant now, const Result<>& result) override;
     Duration get_read_interval() const override { return group.read_interval_; }
     void detect_restart(const RtpHeader& header);

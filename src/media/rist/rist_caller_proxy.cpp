@@ -7,11 +7,6 @@
 #include "platform/udp_sender.h"
 
 namespace feedrelay {
-namespace {
-
-constexpr size_t kMaxEarlyDatagramCount = 4096;
-
-}  // namespace
 
 Result<std::unique_ptr<RistCallerProxy>> RistCallerProxy::open(const SocketAddress& address, const RistOptions& options,
                                                                ReceiverStarter start_receiver) {
@@ -41,39 +36,26 @@ Result<> RistCallerProxy::start_run() {
   if (!socket) return tl::unexpected(socket.error());
   return start_receiver_(socket->get_address(), run_.tag).map([&](RistReceiver* receiver) {
     receiver_ = receiver;
-    loopback_watcher_.reset();
-    loopback_socket_ = std::move(*socket);
-    receiver_route_.reset();
-    early_datagrams_.clear();
-    loopback_watcher_.emplace(loop_, loopback_socket_.get_descriptor(), [this](Instant) {
-      loopback_socket_.receive(std::bind_front(&RistCallerProxy::forward_to_sender, this));
+    library_socket_.emplace(loop_, std::move(*socket), [this](Instant now, std::span<const Datagram> datagrams) {
+      library_time_ = now;
+      send_until_error(socket_, sender_route_, datagrams);
     });
   });
 }
 
 // Starts a receiver if `datagram` is of a new run. The result is that of RistReceiver::admit_packet.
 std::optional<uint32_t> RistCallerProxy::admit_datagram(Instant now, const Datagram& datagram) {
-  bool is_restart = restart_detector_.add_datagram(datagram);
   const Bytes packet = reader_.read_packet(datagram);
-  if (!packet.empty()) {
-    const RistRunId run = run_tracker_.add_packet(now, sender_route_, packet);
-    is_restart |= std::exchange(run_, run).tag != run.tag;
-  }
+  if (packet.empty()) return std::nullopt;
+  const RistRunId run = run_tracker_.add_packet(now, sender_route_, packet);
+  bool is_restart = restart_detector_.add_datagram(datagram);
+  is_restart |= std::exchange(run_, run).tag != run.tag;
   if (const Result<> started = is_restart ? start_run() : Result<>(); !started)
     spdlog::error("cannot follow the restart of the RIST sender: {}", started.error().message);
-  if (packet.empty()) return 0;
   if (is_restart) {
-    for (const Buffer& bytes : reader_.build_session_start()) send_to_receiver({bytes});
+    for (const Buffer& bytes : reader_.build_session_start()) library_socket_->send_to_library({bytes});
   }
   return receiver_->admit_packet(now, packet);
-}
-
-void RistCallerProxy::send_to_receiver(const Datagram& datagram) {
-  if (receiver_route_) {
-    send_until_error(loopback_socket_, *receiver_route_, {&datagram, 1});
-  } else if (early_datagrams_.size() < kMaxEarlyDatagramCount) {
-    early_datagrams_.emplace_back(datagram.body.data(), datagram.body.data() + datagram.get_size());
-  }
 }
 
 void RistCallerProxy::forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams) {
@@ -81,21 +63,11 @@ void RistCallerProxy::forward_to_receiver(Instant now, const Route& route, std::
   for (const Datagram& datagram : datagrams) {
     const std::optional<uint32_t> mask = admit_datagram(now, datagram);
     if (mask == 0U) {
-      send_to_receiver(datagram);
+      library_socket_->send_to_library(datagram);
     } else if (mask) {
       const Buffer replacement = apply_timestamp_mask({datagram.body.data(), datagram.get_size()}, *mask);
-      send_to_receiver({replacement});
+      library_socket_->send_to_library({replacement});
     }
-  }
-}
-
-void RistCallerProxy::forward_to_sender(Instant /*now*/, const Route& route, std::span<const Datagram> datagrams) {
-  if (!receiver_route_) receiver_route_ = route;
-  if (route != receiver_route_) return;
-  send_until_error(socket_, sender_route_, datagrams);
-  for (const Buffer& bytes : std::exchange(early_datagrams_, {})) {
-    const Datagram datagram{bytes};
-    send_until_error(loopback_socket_, route, {&datagram, 1});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "media/rist/rist_library_socket.h"
 #include "media/rist/rist_receiver.h"
 #include "media/rist/rist_restart_detector.h"
 #include "media/rist/rist_run_tracker.h"
@@ -25,15 +26,16 @@ class RistCallerProxy {
   RistCallerProxy(const RistCallerProxy&) = delete;
   ~RistCallerProxy() { loop_.stop(); }
 
+  // When a receiver last sent a datagram. Thread-safe.
+  Instant get_library_time() const { return library_time_; }
+
  private:
   RistCallerProxy(UdpSocket socket, const SocketAddress& address, const RistOptions& options,
                   ReceiverStarter start_receiver);
 
   Result<> start_run();
   std::optional<uint32_t> admit_datagram(Instant now, const Datagram& datagram);
-  void send_to_receiver(const Datagram& datagram);
   void forward_to_receiver(Instant now, const Route& route, std::span<const Datagram> datagrams);
-  void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);
 
   const UdpSocket socket_;
   const Route sender_route_;
@@ -43,12 +45,10 @@ class RistCallerProxy {
   RistRunTracker run_tracker_;
   RistRunId run_;
   RistReceiver* receiver_ = nullptr;
-  UdpSocket loopback_socket_;
-  std::optional<Route> receiver_route_;  // Known from its first datagram.
-  std::vector<Buffer> early_datagrams_;  // Wait for receiver_route_.
+  std::atomic<Instant> library_time_ = read_monotonic_clock();
   EventLoop loop_;
   Watcher watcher_;
-  std::optional<Watcher> loopback_watcher_;
+  std::optional<RistLibrarySocket> library_socket_;
   std::jthread thread_;
 };
 

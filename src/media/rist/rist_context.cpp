@@ -3,9 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
-
-#include "media/common/warning_limiter.h"
 #include "platform/clock.h"
 
 namespace feedrelay {
@@ -16,26 +13,8 @@ constexpr int kStatisticsIntervalMs = 100;
 constexpr int kSendIntervalMs = 1;
 constexpr Duration kSilenceWarningTime = 2s;
 
-// librist reports a peer with other settings only in its log.
-struct LibraryWarning {
-  std::string_view library_text;
-  std::string_view cause;
-};
-constexpr std::array<LibraryWarning, 4> kLibraryWarnings{{
-    {"Malformed packet, rtp flag", "cannot be decrypted; secret and aes-type must be the same at both ends"},
-    {"Receiving encrypted data", "are encrypted, and this URL has no secret"},
-    {"We expect encrypted data", "are not encrypted, and this URL has a secret"},
-    {"wrong profile?", "are not of this URL's profile"},
-}};
-
 int log_library_message(void* /*context*/, rist_log_level /*level*/, const char* message) {
-  static WarningLimiter limiter;
-  const std::string text(absl::StripAsciiWhitespace(message));
-  spdlog::debug("librist: {}", text);
-  for (const LibraryWarning& warning : kLibraryWarnings) {
-    if (text.find(warning.library_text) != std::string::npos && limiter.try_acquire())
-      spdlog::warn("a RIST peer's packets {}", warning.cause);
-  }
+  spdlog::debug("librist: {}", std::string(absl::StripAsciiWhitespace(message)));
   return 0;
 }
 

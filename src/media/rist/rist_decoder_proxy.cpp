@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "media/common/fan_out_output.h"
-#include "platform/udp_sender.h"
 
 namespace feedrelay {
 namespace {
@@ -21,11 +20,12 @@ constexpr Duration kRtcpWaitTime = 200ms;
 }  // namespace
 
 RistDecoderProxy::RistDecoderProxy(const RistOptions& options, uint32_t flow_id, UdpSocket socket,
-                                   std::function<void(RistSenders)> on_update)
+                                   UpdateCallback on_update)
     : options_(options),
       flow_id_(flow_id),
       socket_(std::move(socket)),
       on_update_(std::move(on_update)),
+      reader_(options.peer.secret),
       watcher_(loop_, socket_.get_descriptor(),
                [this](Instant) { socket_.receive(std::bind_front(&RistDecoderProxy::forward_to_sender, this)); }),
       update_timer_(
@@ -35,22 +35,16 @@ RistDecoderProxy::RistDecoderProxy(const RistOptions& options, uint32_t flow_id,
 RistDecoderProxy::~RistDecoderProxy() { loop_.stop(); }
 
 void RistDecoderProxy::forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams) {
-  const auto entry = connections_.find(route);
-  if (entry == connections_.end()) {
-    if (const Result<> added = add_connection(now, route); !added && warning_limiter_.try_acquire())
-      spdlog::warn("RIST output: rejected {}: {}", route.remote.to_string(), added.error().message);
-  } else if (const Connection& connection = entry->second; connection.sender_route) {
-    UdpSendCounters counters;
-    send_datagrams(connection.loopback_socket, *connection.sender_route, datagrams, counters);
+  if (const auto entry = connections_.find(route); entry != connections_.end()) {
+    Connection& connection = entry->second;
+    for (const Datagram& datagram : datagrams) {
+      if (connection.reader->is_valid_rtcp(datagram)) connection.library_socket->send_to_library(datagram);
+    }
+    return;
   }
-}
-
-void RistDecoderProxy::forward_to_decoder(Connection& connection) {
-  connection.loopback_socket.receive([&](Instant now, const Route& source, std::span<const Datagram> datagrams) {
-    if (!connection.sender_route) connection.sender_route = source;
-    if (connection.accept_time == kNever || source != connection.sender_route) return;
-    connection.peer_socket->send(now, datagrams);
-  });
+  if (std::ranges::none_of(datagrams, std::bind_front(&RistTunnelReader::is_valid_rtcp, &reader_))) return;
+  if (const Result<> added = add_connection(now, route); !added && warning_limiter_.try_acquire())
+    spdlog::warn("RIST output: rejected {}: {}", route.remote.to_string(), added.error().message);
 }
 
 Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
@@ -71,12 +65,15 @@ Result<> RistDecoderProxy::add_connection(Instant now, const Route& route) {
   Connection& connection = connections_[route];
   connection.id = next_id_++;
   connection.start_time = now;
-  connection.loopback_socket = std::move(*socket);
+  connection.reader.emplace(options_.peer.secret);
   connection.peer_socket.emplace(loop_, std::move(*peer_socket), route,
                                  std::bind_front(&RistDecoderProxy::forward_to_sender, this));
   connection.sender = std::move(*sender);
-  connection.watcher.emplace(loop_, connection.loopback_socket.get_descriptor(),
-                             [&connection](Instant) { forward_to_decoder(connection); });
+  connection.library_socket.emplace(loop_, std::move(*socket),
+                                    [&connection](Instant time, std::span<const Datagram> datagrams) {
+                                      if (connection.accept_time != kNever)
+                                        connection.peer_socket->send(time, datagrams);
+                                    });
   return {};
 }
 
@@ -86,7 +83,9 @@ Instant RistDecoderProxy::update_connections(Instant now) {
     return connection.silence_timer.has_expired(options_.get_response_timeout());
   };
   RistSenders senders;
+  Instant library_time = now;
   for (auto& [route, connection] : connections_) {
+    library_time = std::min(library_time, connection.library_socket->get_library_time());
     connection.silence_timer.update_silence(now, connection.sender->get_response_time());
     if (connection.accept_time == kNever && !connection.silence_timer.has_expired(options_.get_response_timeout()) &&
         count_accepted_connections() < kMaxDecoderCount) {
@@ -96,7 +95,7 @@ Instant RistDecoderProxy::update_connections(Instant now) {
     if (!has_expired(connection) && connection.accept_time <= now - kRtcpWaitTime)
       senders.emplace(connection.id, connection.sender);
   }
-  on_update_(std::move(senders));
+  on_update_(std::move(senders), library_time);
   // After on_update_, so that the senders' threads are joined here and not where packets are released.
   std::erase_if(connections_, [&](const auto& entry) {
     const auto& [route, connection] = entry;

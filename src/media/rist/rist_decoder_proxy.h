@@ -12,6 +12,8 @@
 #include "media/common/silence_timer.h"
 #include "media/common/warning_limiter.h"
 #include "media/rist/rist_context.h"
+#include "media/rist/rist_library_socket.h"
+#include "media/rist/rist_tunnel_reader.h"
 #include "platform/event_loop.h"
 #include "platform/udp_socket.h"
 
@@ -22,9 +24,11 @@ using RistSenders = std::map<int32_t, std::shared_ptr<RistSender>>;
 
 class RistDecoderProxy {
  public:
-  // Calls `on_update` periodically on a thread of its own, with the senders whose decoders are ready for data.
-  RistDecoderProxy(const RistOptions& options, uint32_t flow_id, UdpSocket socket,
-                   std::function<void(RistSenders)> on_update);
+  // The decoders of `senders` are ready for data. Every sender has sent a datagram at `library_time` or later.
+  using UpdateCallback = std::function<void(RistSenders senders, Instant library_time)>;
+
+  // Calls `on_update` periodically on a thread of its own.
+  RistDecoderProxy(const RistOptions& options, uint32_t flow_id, UdpSocket socket, UpdateCallback on_update);
   RistDecoderProxy(const RistDecoderProxy&) = delete;
   ~RistDecoderProxy();
 
@@ -32,17 +36,15 @@ class RistDecoderProxy {
   struct Connection {
     int32_t id = 0;
     Instant start_time;
-    UdpSocket loopback_socket;
+    std::optional<RistTunnelReader> reader;
     std::optional<PeerSocket> peer_socket;
-    std::optional<Route> sender_route;
+    std::optional<RistLibrarySocket> library_socket;
     std::shared_ptr<RistSender> sender;
-    std::optional<Watcher> watcher;
     Instant accept_time = kNever;
     SilenceTimer silence_timer;
   };
 
   void forward_to_sender(Instant now, const Route& route, std::span<const Datagram> datagrams);
-  static void forward_to_decoder(Connection& connection);
   Result<> add_connection(Instant now, const Route& route);
   Instant update_connections(Instant now);
   size_t count_accepted_connections() const;
@@ -50,7 +52,8 @@ class RistDecoderProxy {
   RistOptions options_;
   uint32_t flow_id_;
   UdpSocket socket_;
-  std::function<void(RistSenders)> on_update_;
+  UpdateCallback on_update_;
+  RistTunnelReader reader_;  // For callers without a connection.
   WarningLimiter warning_limiter_;
   EventLoop loop_;
   std::map<Route, Connection> connections_;

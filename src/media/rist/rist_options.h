@@ -22,6 +22,10 @@ struct RistOptions {
   static Result<RistOptions> read(Url& url, RistRole role);
   // How long a receiver holds each packet.
   Duration get_receive_delay() const;
+  // How long a sender keeps each packet for retransmission.
+  Duration get_max_buffer_time() const { return std::chrono::milliseconds(peer.recovery_length_max); }
+  // A context that calls sends RTCP at least this often, with or without an answer.
+  Duration get_keepalive_interval() const { return std::chrono::milliseconds(peer.keepalive_interval); }
   // A peer that is silent for longer has left: retransmission could not bridge the silence.
   Duration get_response_timeout() const;
 };

@@ -1,173 +1,112 @@
 #include "media/rist/rist_output.h"
 
-#include <spdlog/spdlog.h>
-
+#include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "core/base/random.h"
-#include "media/common/fan_out_output.h"
-#include "media/common/remote_address.h"
-#include "media/common/silence_timer.h"
-#include "media/rist/rist_decoder_proxy.h"
-#include "platform/clock.h"
+#include "media/rist/rist_supervisor.h"
 
 namespace feedrelay {
 namespace {
 
-constexpr Duration kUpdateInterval = 20ms;
-// For librist's queue, and a round of repair.
-constexpr Duration kLiveFinishTime = 300ms;
-constexpr int kLastPacketCopyCount = 3;
-// A later copy could arrive after a decoder with the shortest buffer has released the packet.
-constexpr Duration kMaxCopyDelay = 10ms;
-
-// All senders share the flow ID and the sequence numbers, so a decoder that calls two addresses can bond them.
-class RistTransport final : public DecoderTransport {
+// All workers get the same flow ID, and continue the sequence numbers. So a decoder sees a restart as a loss.
+class RistWorkerTransport final : public DecoderTransport, public RistSupervisor::Listener {
  public:
-  explicit RistTransport(const RistOptions& options) : options_(options) {}
+  explicit RistWorkerTransport(RistOptions options) : options_(std::move(options)) {}
 
-  Result<> start(const Url& url) {
-    if (options_.is_listener) {
-      return UdpSocket::open(options_.address).map([this](UdpSocket socket) {
-        proxy_.emplace(options_, flow_id_, std::move(socket),
-                       [this](RistSenders senders) { set_senders(std::move(senders)); });
-      });
-    }
-    remote_.emplace(url.host, url.port);
-    return start_sender().map(
-        [this] { thread_ = std::jthread([this](const std::stop_token& stop) { follow_receiver(stop); }); });
+  Result<> start_worker(const Url& url) {
+    const uint32_t flow_id = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
+    return RistSupervisor::start(url, options_, RistRole::kOutput, flow_id, *this).map([this](auto supervisor) {
+      supervisor_ = std::move(supervisor);
+    });
   }
 
   std::vector<DecoderId> list_decoders() const override {
     const std::lock_guard lock(mutex_);
     std::vector<DecoderId> decoders;
-    for (const auto& [id, sender] : senders_) decoders.push_back(id);
+    for (const auto& [worker_id, id] : decoder_ids_) decoders.push_back(id);
     return decoders;
   }
 
-  std::optional<Duration> get_max_send_delay() const override { return get_buffer_time(); }
+  uint64_t get_dropped_count() const override { return expired_count_ + unsettled_count_; }
+  DropBounds get_drop_bounds() const override { return {expired_count_, unsettled_count_}; }
+  std::optional<Duration> get_max_send_delay() const override { return options_.get_max_buffer_time(); }
 
+  // Blocks while the channel is full, at most until the supervisor ends the worker.
   SendResult send_payload(DecoderId decoder, const Payload& payload) override {
-    const std::shared_ptr<RistSender> sender = find_sender(decoder);
-    if (!sender) return SendResult::kDisconnected;
-    const Instant now = read_monotonic_clock();
-    if (now - get_buffer_time() > payload.deadline) return SendResult::kExpired;
-    // A librist receiver of the simple profile discards a sender's first datagram. Any other discards the copy.
-    if (options_.profile == RIST_PROFILE_SIMPLE && !has_sent_)
-      sender->send_payload(payload.sequence, payload.release_time, payload.bytes);
-    has_sent_ |= !payload.bytes.empty();
-    if (payload.deadline == kNever && !payload.bytes.empty())
-      last_packet_ = {Buffer(payload.bytes.begin(), payload.bytes.end()), payload.sequence, payload.release_time};
-    return sender->send_payload(payload.sequence, payload.release_time, payload.bytes) ? SendResult::kSent
-                                                                                       : SendResult::kExpired;
+    std::unique_lock lock(mutex_);
+    const auto entry = std::ranges::find(decoder_ids_, decoder, &DecoderIds::value_type::second);
+    // A failure has taken the decoder of a packet that was already queued.
+    if (entry == decoder_ids_.end())
+      return decoder < first_decoder_id_ ? SendResult::kExpired : SendResult::kDisconnected;
+    const RistPayloadRequest request{entry->first, payload.sequence, to_message_time(payload.release_time),
+                                     to_message_time(payload.deadline)};
+    const std::shared_ptr<WorkerChannel> channel = channel_;
+    ++request_count_;
+    lock.unlock();
+    send_rist_message(*channel, request, payload.bytes);
+    return SendResult::kSent;
   }
 
-  // librist cannot be asked whether its queue is sent. Without a deadline, this stays for as long as a decoder can ask
-  // for repairs.
   std::vector<DecoderId> finish() override {
-    std::vector<DecoderId> decoders = list_decoders();
-    if (!last_packet_) {
-      std::this_thread::sleep_for(kLiveFinishTime);
-      return decoders;
+    std::unique_lock lock(mutex_);
+    if (const std::shared_ptr<WorkerChannel> channel = channel_) {
+      lock.unlock();
+      send_rist_message(*channel, RistFinishRequest{});
+      lock.lock();
+      has_changed_.wait(lock, [&] { return channel_ != channel || status_.is_finished != 0; });
     }
-    repeat_last_packet();
-    const Instant end_time = read_monotonic_clock() + std::max(kLiveFinishTime, options_.get_receive_delay());
-    std::this_thread::sleep_for(end_time - read_monotonic_clock());
-    std::erase_if(decoders, [&](DecoderId decoder) { return !wait_for_response(decoder, end_time); });
-    return decoders;
+    lock.unlock();
+    return list_decoders();
+  }
+
+  void on_worker_start(const std::shared_ptr<WorkerChannel>& channel) override {
+    const std::lock_guard lock(mutex_);
+    channel_ = channel;
+  }
+
+  void on_worker_message(Bytes message) override {
+    const auto status = take_rist_message<RistOutputStatus>(message);
+    if (!status) return;
+    const std::lock_guard lock(mutex_);
+    expired_count_ += status->expired_count - std::exchange(status_, *status).expired_count;
+    DecoderIds ids;
+    while (const auto worker_id = take_structure<DecoderId>(message)) {
+      const auto entry = decoder_ids_.find(*worker_id);
+      ids.emplace(*worker_id, entry != decoder_ids_.end() ? entry->second : next_decoder_id_++);
+    }
+    decoder_ids_ = std::move(ids);
+    has_changed_.notify_all();
+  }
+
+  void on_worker_failure() override {
+    const std::lock_guard lock(mutex_);
+    unsettled_count_ += request_count_ - std::min(request_count_, status_.settled_count);
+    channel_.reset();
+    decoder_ids_.clear();
+    first_decoder_id_ = next_decoder_id_;
+    request_count_ = 0;
+    status_ = {};
+    has_changed_.notify_all();
   }
 
  private:
-  struct SentPacket {
-    Buffer bytes;
-    uint64_t sequence = 0;
-    Instant release_time;
-  };
-
-  Duration get_buffer_time() const { return std::chrono::milliseconds(options_.peer.recovery_length_max); }
-
-  // A receiver notices a loss only by a later packet.
-  void repeat_last_packet() const {
-    for (const DecoderId decoder : list_decoders()) {
-      const std::shared_ptr<RistSender> sender = find_sender(decoder);
-      for (int count = 0; sender && count < kLastPacketCopyCount; ++count) {
-        if (read_monotonic_clock() < last_packet_->release_time + kMaxCopyDelay)
-          sender->send_payload(last_packet_->sequence, last_packet_->release_time, last_packet_->bytes);
-      }
-    }
-  }
-
-  // Returns whether `decoder` answers after `earliest_time`. A receiver of the simple profile need not answer at all.
-  bool wait_for_response(DecoderId decoder, Instant earliest_time) const {
-    for (SilenceTimer timer; const std::shared_ptr<RistSender> sender = find_sender(decoder);
-         std::this_thread::sleep_for(kUpdateInterval)) {
-      const Instant response_time = sender->get_response_time();
-      if (response_time == kLongAgo || response_time > earliest_time) return true;
-      timer.update_silence(read_monotonic_clock(), response_time);
-      if (timer.has_expired(options_.get_response_timeout())) break;
-    }
-    return false;
-  }
-
-  // Does nothing until the receiver's name has resolved.
-  Result<> start_sender() {
-    const std::optional<SocketAddress> address = remote_->get_address();
-    if (!address) return {};
-    RistOptions options = options_;
-    options.address = *address;
-    return RistSender::start(options, flow_id_).map([this](std::shared_ptr<RistSender> sender) {
-      calling_sender_ = std::move(sender);
-      if (options_.profile == RIST_PROFILE_SIMPLE) set_senders({{0, calling_sender_}});
-    });
-  }
-
-  // Lists calling_sender_ while its receiver answers. Replaces it if another address of the receiver is selected.
-  void follow_receiver(const std::stop_token& stop) {
-    RistSilenceReporter silence_reporter;
-    SilenceTimer silence_timer;
-    for (DecoderId id = 0; !stop.stop_requested(); std::this_thread::sleep_for(kUpdateInterval)) {
-      // The simple profile has no session, and its receivers need not answer.
-      if (calling_sender_ && options_.profile == RIST_PROFILE_SIMPLE) return;
-      const Instant now = read_monotonic_clock();
-      if (calling_sender_) silence_timer.update_silence(now, calling_sender_->get_response_time());
-      const bool has_answer = !silence_timer.has_expired(options_.get_response_timeout());
-      if (const std::optional<SocketAddress> address = remote_->get_address())
-        silence_reporter.update_state(now, has_answer, *address);
-      if (has_answer) {
-        set_senders({{id, calling_sender_}});
-        continue;
-      }
-      if (!list_decoders().empty()) ++id;
-      set_senders({});
-      if (!remote_->refresh(now)) continue;
-      silence_timer = {};
-      if (const Result<> started = start_sender(); !started)
-        spdlog::error("cannot call the RIST receiver: {}", started.error().message);
-    }
-  }
-
-  void set_senders(RistSenders senders) {
-    const std::lock_guard lock(mutex_);
-    senders_.swap(senders);
-  }
-
-  std::shared_ptr<RistSender> find_sender(DecoderId decoder) const {
-    const std::lock_guard lock(mutex_);
-    const auto entry = senders_.find(decoder);
-    return entry != senders_.end() ? entry->second : nullptr;
-  }
+  // By the worker's IDs, which the next worker uses again.
+  using DecoderIds = std::map<DecoderId, DecoderId>;
 
   const RistOptions options_;
-  const uint32_t flow_id_ = static_cast<uint32_t>(Random::draw_system_seed() << 2) | 2;
-  mutable std::mutex mutex_;  // Is never held during a call of librist.
-  RistSenders senders_;
-  bool has_sent_ = false;
-  std::optional<SentPacket> last_packet_;  // Of those without a deadline.
-  std::optional<RistDecoderProxy> proxy_;
-  std::optional<RemoteAddress> remote_;
-  std::shared_ptr<RistSender> calling_sender_;
-  std::jthread thread_;
+  std::atomic<uint64_t> expired_count_ = 0;
+  std::atomic<uint64_t> unsettled_count_ = 0;  // Packets that failed workers may not have sent.
+  mutable std::mutex mutex_;                   // For the rest. It is never held while a message is sent.
+  std::condition_variable has_changed_;
+  DecoderId next_decoder_id_ = 0;
+  // Of the current worker.
+  std::shared_ptr<WorkerChannel> channel_;
+  DecoderIds decoder_ids_;
+  DecoderId first_decoder_id_ = 0;
+  uint64_t request_count_ = 0;
+  RistOutputStatus status_;
+  std::unique_ptr<RistSupervisor> supervisor_;
 };
 
 }  // namespace
@@ -175,8 +114,8 @@ class RistTransport final : public DecoderTransport {
 Result<std::unique_ptr<Output>> open_rist_output(Url& url) {
   const Result<RistOptions> options = RistOptions::read(url, RistRole::kOutput);
   if (!options) return tl::unexpected(options.error());
-  auto transport = std::make_unique<RistTransport>(*options);
-  if (Result<> started = transport->start(url); !started) return tl::unexpected(started.error());
+  auto transport = std::make_unique<RistWorkerTransport>(*options);
+  if (Result<> started = transport->start_worker(url); !started) return tl::unexpected(started.error());
   return std::make_unique<FanOutOutput>(std::move(transport));
 }
 

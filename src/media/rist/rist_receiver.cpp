@@ -23,6 +23,12 @@ Result<SocketAddress> RistReceiver::start_listening() {
 }
 
 std::optional<uint32_t> RistReceiver::admit_packet(Instant now, Bytes packet) {
+  const std::optional<uint32_t> mask = filter_packet(now, packet);
+  if (mask) callbacks_.on_admit(packet);
+  return mask;
+}
+
+std::optional<uint32_t> RistReceiver::filter_packet(Instant now, Bytes packet) {
   // GStreamer also reports for its retransmissions. librist would take their SSRC for a new flow, and delete the old
   // one.
   if (is_rist_rtcp(packet)) return has_retransmission_ssrc(packet) ? std::nullopt : std::optional(0U);

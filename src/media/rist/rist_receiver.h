@@ -14,6 +14,8 @@ class RistReceiver final : public RistReceiverListener {
   struct Callbacks {
     std::function<void(const RistReceiver& receiver, const rist_data_block& block)> on_block;
     std::function<void()> on_statistics;
+    // Not in RistReceiverListener: admit_packet has accepted `packet`.
+    std::function<void(Bytes packet)> on_admit;
   };
 
   // `options` must outlive it. `run_tag` is that of a RistRunId.
@@ -34,6 +36,7 @@ class RistReceiver final : public RistReceiverListener {
   uint32_t get_run_tag() const { return run_tag_; }
 
  private:
+  std::optional<uint32_t> filter_packet(Instant now, Bytes packet);
   void on_block(const rist_data_block& block) override;
   void on_statistics(const rist_stats_receiver_flow& /*statistics*/) override { callbacks_.on_statistics(); }
 

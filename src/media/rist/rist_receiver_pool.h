@@ -25,7 +25,7 @@ class RistReceiverPool {
   RistReceiverPool(const RistOptions& options, const RistReceiver::Callbacks& callbacks)
       : options_(options), callbacks_(callbacks), shared_receiver_(options, 0, callbacks) {}
 
-  // The shared receiver takes the datagrams of no known run, and the runs for which no other receiver can be started.
+  // The shared receiver takes the runs for which no other receiver can be started.
   Result<> start_shared_receiver();
   const SocketAddress& get_shared_address() const { return shared_address_; }
 

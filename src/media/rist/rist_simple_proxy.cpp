@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "media/rist/rist_packet_validation.h"
 #include "media/rist/rist_tunnel.h"
 #include "platform/udp_sender.h"
 
@@ -20,7 +21,6 @@ constexpr Duration kIdleTimeout = 2s;
 // A GRE header without optional fields, and the virtual ports 1971 and 1968, which are librist's defaults.
 constexpr std::array<uint8_t, 8> kTunnelHeader{
     0, 0x08, kReducedOverheadProtocol >> 8, kReducedOverheadProtocol & 0xff, 0x07, 0xb3, 0x07, 0xb0};
-constexpr size_t kMaxPacketBytes = 9000;
 constexpr uint8_t kReceiverReportType = 201;
 constexpr uint8_t kSourceDescriptionType = 202;
 
@@ -44,20 +44,25 @@ RistSimpleProxy::RistSimpleProxy(UdpSocket rtp_socket, UdpSocket rtcp_socket, Ri
       receivers_(receivers),
       rtp_watcher_(
           loop_, rtp_socket_.get_descriptor(),
-          [this](Instant) { rtp_socket_.receive(std::bind_front(&RistSimpleProxy::forward_to_library, this)); }),
+          [this](Instant) { rtp_socket_.receive(std::bind_front(&RistSimpleProxy::forward_to_library, this, false)); }),
       rtcp_watcher_(
           loop_, rtcp_socket_.get_descriptor(),
-          [this](Instant) { rtcp_socket_.receive(std::bind_front(&RistSimpleProxy::forward_to_library, this)); }),
+          [this](Instant) { rtcp_socket_.receive(std::bind_front(&RistSimpleProxy::forward_to_library, this, true)); }),
       thread_([this] { loop_.run(); }) {}
 
-void RistSimpleProxy::forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams) {
+void RistSimpleProxy::forward_to_library(bool is_rtcp_port, Instant now, const Route& route,
+                                         std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     const Bytes packet(datagram.body.data(), datagram.get_size());
-    if (packet.size() < kMinRistPacketBytes || packet.size() > kMaxPacketBytes || packet[0] >> 6 != 2) {
+    if (!is_valid_rist_packet(packet)) {
       if (warning_limiter_.try_acquire())
-        spdlog::warn("the packets of the RIST peer {} are not of this URL's profile", route.remote.to_string());
+        spdlog::warn("the packets of the RIST peer {} are malformed, or not of this URL's profile",
+                     route.remote.to_string());
       continue;
     }
+    // A report with a damaged SSRC starts no flow.
+    if (is_rist_rtcp(packet) && !flows_.contains(read_rist_flow_id(packet)) && !find_described_flow_id(packet))
+      continue;
     const Result<Flow*> opened = open_flow(now, packet);
     if (!opened) {
       if (warning_limiter_.try_acquire())
@@ -65,7 +70,7 @@ void RistSimpleProxy::forward_to_library(Instant now, const Route& route, std::s
       continue;
     }
     Flow& flow = **opened;
-    if (is_rist_rtcp(packet)) {
+    if (is_rtcp_port && is_rist_rtcp(packet)) {
       std::erase_if(flow.rtcp_times, [&](const auto& entry) { return entry.second + kIdleTimeout < now; });
       if (flow.rtcp_times.size() < kMaxRouteCount || flow.rtcp_times.contains(route)) flow.rtcp_times[route] = now;
     }

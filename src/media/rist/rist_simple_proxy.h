@@ -36,7 +36,7 @@ class RistSimpleProxy {
     std::map<uint64_t, Session> sessions;  // By receiver number. A slower route still brings a previous run.
   };
 
-  void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
+  void forward_to_library(bool is_rtcp_port, Instant now, const Route& route, std::span<const Datagram> datagrams);
   void forward_to_sender(const Flow& flow) const;
   Result<Flow*> open_flow(Instant now, Bytes packet);
   void send_to_receiver(Instant now, Flow& flow, const RistReceiverPool::Destination& destination, Bytes packet);

@@ -1,9 +1,12 @@
 #include "media/rist/rist_tunnel_reader.h"
 
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <memory>
 
+#include "media/common/warning_limiter.h"
+#include "media/rist/rist_packet_validation.h"
 #include "media/rist/rist_tunnel.h"
 
 namespace feedrelay {
@@ -13,26 +16,51 @@ namespace {
 constexpr int kKeyIterationCount = 1024;
 // In the second byte of the GRE header.
 constexpr uint8_t kLongKeyFlag = 0x40;
+constexpr uint8_t kVersionMask = 0x38;
+constexpr uint8_t kVersion1 = 0x08;
 constexpr size_t kVirtualPortBytes = 4;
 
-// The lengths of its packets add up to its size (RFC 3550, A.2).
-bool is_compound_rtcp(Bytes bytes) {
-  size_t offset = 0;
-  while (offset + 4 <= bytes.size() && bytes[offset] >> 6 == 2)
-    offset += 4 + 4 * size_t{ntohs(load_integer<uint16_t>(&bytes[offset + 2]))};
-  return offset == bytes.size() && (bytes[1] == 200 || bytes[1] == 201);
+constexpr uint16_t kKeepaliveProtocol = 0x88b5;
+
+// Returns no packet.
+Bytes warn_of_peer(std::string_view cause) {
+  static WarningLimiter limiter;
+  if (limiter.try_acquire()) spdlog::warn("a RIST peer's packets {}", cause);
+  return {};
 }
 
 }  // namespace
 
 Bytes RistTunnelReader::read_packet(const Datagram& datagram) {
-  const Bytes bytes(datagram.body.data(), datagram.get_size());
-  if (remove_tunnel_header(bytes).size() < kMinRistPacketBytes) return {};
-  plaintext_.assign(bytes.begin(), bytes.end());
-  if (!apply_cipher(plaintext_)) return {};
-  const Bytes packet = remove_tunnel_header(plaintext_);
-  if (is_compound_rtcp(packet)) flow_id_ = read_rist_flow_id(packet);
+  const Bytes packet = decode_packet(datagram);
+  if (packet.empty()) return {};
+  if (const std::optional<uint32_t> flow_id = is_rist_rtcp(packet) ? find_described_flow_id(packet) : std::nullopt)
+    flow_id_ = flow_id;
   return read_rist_flow_id(packet) == flow_id_ ? packet : Bytes();
+}
+
+bool RistTunnelReader::is_valid_rtcp(const Datagram& datagram) {
+  const Bytes packet = decode_packet(datagram);
+  return !packet.empty() && is_rist_rtcp(packet);
+}
+
+// Returns the plaintext of a valid RTP or RTCP packet, or nothing. librist needs no keep-alive beside RTCP.
+Bytes RistTunnelReader::decode_packet(const Datagram& datagram) {
+  const Bytes bytes(datagram.body.data(), datagram.get_size());
+  if (bytes.size() < 4) return {};
+  const uint16_t protocol = ntohs(load_integer<uint16_t>(&bytes[2]));
+  if (protocol == kKeepaliveProtocol) return {};
+  if (protocol != kReducedOverheadProtocol) return warn_of_peer("are not of this URL's profile");
+  const bool has_key = (bytes[0] & kGreKeyFlag) != 0;
+  if (remove_tunnel_header(bytes).size() < kMinRistPacketBytes || (has_key && (bytes[0] & kGreSequenceFlag) == 0))
+    return warn_of_peer("are malformed");
+  if (has_key && secret_.empty()) return warn_of_peer("are encrypted, and this URL has no secret");
+  if (!has_key && !secret_.empty()) return warn_of_peer("are not encrypted, and this URL has a secret");
+  plaintext_.assign(bytes.begin(), bytes.end());
+  if (apply_cipher(plaintext_) && is_valid_rist_packet(remove_tunnel_header(plaintext_)))
+    return remove_tunnel_header(plaintext_);
+  return warn_of_peer(has_key ? "cannot be decrypted; secret and aes-type must be the same at both ends"
+                              : "are malformed");
 }
 
 // They reuse the last datagram's key stream, and must not leave this host.
@@ -45,12 +73,13 @@ std::vector<Buffer> RistTunnelReader::build_session_start() {
   return std::vector(kSessionStartPacketCount, datagram);
 }
 
-// Encrypts or decrypts. Returns false if the header of `datagram` does not match the presence of a secret.
+// Encrypts or decrypts, exactly as librist does.
 bool RistTunnelReader::apply_cipher(Buffer& datagram) {
-  const bool is_encrypted = (datagram[0] & kGreKeyFlag) != 0 && (datagram[0] & kGreSequenceFlag) != 0;
-  if (!is_encrypted || secret_.empty()) return !is_encrypted && secret_.empty();
+  if (secret_.empty()) return true;
   const size_t offset = get_tunnel_header_size(datagram[0]) - kVirtualPortBytes;
   const uint8_t* nonce = &datagram[offset - 8];
+  // librist would parse the ciphertext.
+  if (load_integer<uint32_t>(nonce) == 0) return false;
   if (nonce_ != load_integer<uint32_t>(nonce)) {
     if (PKCS5_PBKDF2_HMAC(secret_.data(), static_cast<int>(secret_.size()), nonce, 4, kKeyIterationCount, EVP_sha256(),
                           static_cast<int>(key_.size()), key_.data()) != 1)
@@ -58,7 +87,7 @@ bool RistTunnelReader::apply_cipher(Buffer& datagram) {
     nonce_ = load_integer<uint32_t>(nonce);
   }
   std::array<uint8_t, 16> counter{};
-  std::copy_n(&datagram[offset - 4], 4, counter.begin());
+  std::copy_n(&datagram[offset - 4], 4, counter.begin() + ((datagram[1] & kVersionMask) == kVersion1 ? 0 : 12));
   const EVP_CIPHER* cipher = (datagram[1] & kLongKeyFlag) != 0 ? EVP_aes_256_ctr() : EVP_aes_128_ctr();
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
                                                                                 EVP_CIPHER_CTX_free);

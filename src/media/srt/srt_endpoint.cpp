@@ -32,6 +32,8 @@ class SrtInput final : public Input {
             }
             connector_->update_connections(read_monotonic_clock());
             poster_.post_loss(connector_->get_peers().take_unread_count());
+            if (const Duration duration = connector_->get_peers().take_stall_duration(); duration > 0s)
+              poster_.post_stall(duration);
           }
         }) {}
 
@@ -67,6 +69,8 @@ class SrtInput final : public Input {
       packet.payload = std::move(joined->payload);
       packet.lost_count = joined->lost_count;
       stamper_.stamp_packet(now, due_time, std::exchange(is_new_peer_, false) || packet.lost_count > 0, packet);
+      // This host has discarded the input of that connection, so the pause is not the encoder's.
+      packet.follows_overflow |= connector_->get_peers().take_stall_closure();
     }
     const size_t count = packets.size();
     poster_.post_packets(std::move(packets));

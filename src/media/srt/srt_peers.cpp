@@ -7,6 +7,7 @@
 #include <functional>
 #include <utility>
 
+#include "media/common/input.h"
 #include "media/common/source_selector.h"
 #include "platform/clock.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 // A decoder acknowledges every 10 ms. This covers the first round trip too.
 constexpr Duration kAcknowledgementTimeout = 1s;
+// Beyond the latency, for a handshake that was slower than the data, which delays all releases.
+constexpr Duration kReleaseTimeout = 1s;
 constexpr double kHeaderBytes = kSrtHeaderBytes;
 
 // pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
@@ -171,7 +174,7 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
       static_cast<double>(stats.byteRecvUniqueTotal) - kHeaderBytes * static_cast<double>(stats.pktRecvUniqueTotal);
   if (count != std::exchange(peer.progress_count, count) || is_idle_output) peer.progress_time = now;
   peer.is_silent = now - peer.progress_time > (is_input ? kTakeoverTimeout : kAcknowledgementTimeout);
-  if (is_input) return;
+  if (is_input) return check_releases(now, peer, stats);
   const uint64_t sender_drop_count = count_dropped_packets(stats);
   peer.drop_estimator.update_count(read_monotonic_clock(),
                                    {.unacknowledged_count = unacknowledged_count,
@@ -186,6 +189,25 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   const uint64_t possible_count = may_drop ? peer.drop_estimator.get_possible_count() : 0;
   possible_drop_count_ += possible_count - std::exchange(peer.drop_bounds.possible_count, possible_count);
   if (may_drop && peer.drop_estimator.has_possible_drop()) has_possible_drop_ = true;
+}
+
+// libsrt releases nothing while it waits for the timestamp of its first packet, however wrong that is.
+void SrtPeers::check_releases(Instant now, Peer& peer, const SRT_TRACEBSTATS& stats) {
+  const std::chrono::milliseconds latency(stats.msRcvTsbPdDelay);
+  const auto received_count = static_cast<uint64_t>(stats.pktRecvTotal);
+  const auto read_count = static_cast<uint64_t>(peer.read_count);
+  if (peer.overdue_detector.update_counts(now, received_count, read_count, latency))
+    stall_duration_ = std::max(stall_duration_, OverdueDetector::kEvidenceLifetime);
+  const Duration duration = peer.stall_detector.update_counts(now, received_count, read_count);
+  if (duration <= latency + kReleaseTimeout) return;
+  // Without a latency or without tlpktdrop, libsrt waits for a retransmission for as long as that takes.
+  const bool may_drop = latency > 0s && get_srt_socket_value(peer.socket, SRTO_TLPKTDROP) != 0;
+  if (!may_drop && duration <= latency + get_srt_socket_value(peer.socket, SRTO_PEERIDLETIMEO) * 1ms) return;
+  spdlog::warn("{}: closed the connection to {}, which has received packets for {} ms and has released none", name_,
+               peer.address.to_string(), duration / 1ms);
+  peer.removal_time = now;
+  has_stall_closure_ = true;
+  stall_duration_ = latency + kReconnectionTimeout;
 }
 
 void SrtPeers::update_dropped_count(Peer& peer, uint64_t total_count) {

@@ -1,7 +1,7 @@
 // The established connections of an SRT input or output, and which of them to keep.
 //
 // A connection that makes progress is never closed for another. Progress is the arrival of data or acknowledgements, so
-// it does not depend on the latency.
+// it does not depend on the latency. An input closes a connection that receives packets and releases none.
 #pragma once
 
 #include <atomic>
@@ -15,6 +15,8 @@
 
 #include "core/base/units.h"
 #include "media/common/output.h"
+#include "media/common/overdue_detector.h"
+#include "media/common/stall_detector.h"
 #include "media/srt/srt_drop_estimator.h"
 #include "media/srt/srt_options.h"
 #include "media/srt/srt_socket.h"
@@ -39,6 +41,11 @@ class SrtPeers {
   // Returns how many messages of sources were removed unread since the last call. When a connection ends, libsrt
   // releases nothing that is behind a missing packet.
   uint64_t take_unread_count() { return std::exchange(unread_count_, 0); }
+  // Whether a connection was closed for releasing nothing since the last call.
+  bool take_stall_closure() { return std::exchange(has_stall_closure_, false); }
+  // If an input's connection has withheld packets since the last call: how long that rules out a silent encoder.
+  // Otherwise 0.
+  Duration take_stall_duration() { return std::exchange(stall_duration_, {}); }
 
   // libsrt has taken a message of `packet_count` packets with `timestamp` for the decoder at `socket`.
   void add_sent_message(SRTSOCKET socket, Instant timestamp, size_t packet_count);
@@ -78,6 +85,8 @@ class SrtPeers {
     double read_bytes = 0;
     double read_count = 0;
     SrtDropEstimator drop_estimator;
+    OverdueDetector overdue_detector;
+    StallDetector stall_detector;
     bool is_silent = false;
     Instant removal_time = kNever;  // Set when the connection ends.
 
@@ -86,6 +95,7 @@ class SrtPeers {
   };
 
   void update_peer(Instant now, Peer& peer);
+  void check_releases(Instant now, Peer& peer, const SRT_TRACEBSTATS& stats);
   std::vector<Instant> take_sent_timestamps(SRTSOCKET socket);
   void update_dropped_count(Peer& peer, uint64_t total_count);
   const Peer* find_sending_primary() const;
@@ -99,6 +109,8 @@ class SrtPeers {
   std::list<Peer> peers_;
   SRTSOCKET source_ = SRT_INVALID_SOCK;  // Of an input.
   uint64_t unread_count_ = 0;
+  Duration stall_duration_{};
+  bool has_stall_closure_ = false;
   std::atomic<uint64_t> dropped_count_ = 0;
   std::atomic<uint64_t> certain_drop_count_ = 0;
   std::atomic<uint64_t> possible_drop_count_ = 0;

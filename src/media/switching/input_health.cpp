@@ -24,6 +24,8 @@ std::string_view get_state_name(InputState state) {
       return "silent";
     case InputState::kStuffing:
       return "stuffing";
+    case InputState::kStalled:
+      return "stalled";
     case InputState::kDamaged:
       break;
   }
@@ -34,6 +36,7 @@ Duration get_input_timeout(Duration delay) { return std::clamp(delay / 5, kMinIn
 
 void InputHealth::add_packet(const InputPacket& packet) {
   arrival_time_ = packet.arrival_time;
+  input_stall_end_time_ = kLongAgo;
   if (!read_content(packet)) return;
   if (!is_healthy()) recovery_time_ = arrival_time_;
   state_ = InputState::kHealthy;
@@ -54,6 +57,10 @@ Instant InputHealth::poll(Instant now, Duration timeout) {
     if (now < catch_up_time_) return catch_up_time_;
     overdue_time_ = std::min(overdue_time_, now);
     if (now < overdue_time_ + kInputReadTimeout) return overdue_time_ + kInputReadTimeout;
+  }
+  if (now < input_stall_end_time_) {
+    state_ = InputState::kStalled;
+    return input_stall_end_time_;
   }
   // The last content is often followed by a little stuffing, which is not the cause.
   const Instant recent_time = now - timeout / 2;

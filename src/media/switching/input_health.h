@@ -5,6 +5,7 @@
 // content.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "media/common/input_packet.h"
@@ -19,9 +20,10 @@ enum class InputState : uint8_t {
   kSilent,
   kStuffing,
   kDamaged,
+  kStalled,  // Packets arrive, and the input does not release them.
 };
 
-// "waiting", "healthy", "silent", "stuffing" or "damaged".
+// "waiting", "healthy", "silent", "stuffing", "damaged" or "stalled".
 std::string_view get_state_name(InputState state);
 
 // How long an input may lack content. A backup's packets are backdated by this much, which the `delay` must cover.
@@ -33,6 +35,8 @@ class InputHealth {
   // This process has resumed after a stall of `duration`, so the input's library needs time to release what has
   // arrived. Only the first of the calls without new content between them counts.
   void note_stall(Instant now, Duration duration);
+  // As InputListener::on_stall.
+  void note_input_stall(Instant end_time) { input_stall_end_time_ = std::max(input_stall_end_time_, end_time); }
   // Returns the deadline of the next call.
   Instant poll(Instant now, Duration timeout);
 
@@ -59,6 +63,7 @@ class InputHealth {
   Instant content_time_ = kLongAgo;
   Instant recovery_time_ = kLongAgo;
   Instant stall_end_time_ = kLongAgo;
+  Instant input_stall_end_time_ = kLongAgo;
   Instant catch_up_time_ = kLongAgo;  // Until then, the input is not judged.
   Instant overdue_time_ = kNever;     // When poll first found that the timeout had passed.
 };

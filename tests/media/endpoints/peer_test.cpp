@@ -105,6 +105,26 @@ TEST_P(SessionProtocolTest, AWildcardListenerRepliesFromTheDialledAddress) {
   }
 }
 
+// The timestamp is 537 s ahead.
+TEST(SrtInput, ReconnectsAfterOneWrongTimestampAndReportsTheStall) {
+  for (const bool is_listener : {true, false}) {
+    const uint16_t port = find_free_port();
+    LossyForwarder forwarder(port);
+    const std::string listener_url = fmt::format("srt://127.0.0.1:{}?mode=listener", port);
+    const std::string caller_url = fmt::format("srt://127.0.0.1:{}", forwarder.get_port());
+    InputRecorder recorder(is_listener ? listener_url : caller_url);
+    const std::unique_ptr<Output> output = open_test_output(is_listener ? caller_url : listener_url);
+    ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+    forwarder.damaged_offset = 8;
+    ASSERT_EQ(write_payloads(*output, {Buffer(1316, 3)}), 1);
+    ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+    EXPECT_GT(recorder.stall_count, 0);
+    EXPECT_FALSE(recorder.overflow_indexes.empty());
+    EXPECT_GT(recorder.lost_count, 0);
+    EXPECT_GT(recorder.unknown_loss_count, 0);
+  }
+}
+
 TEST_P(SessionProtocolTest, ALaterDecoderStartsAtAKeyframe) {
   const std::unique_ptr<Output> output = open_test_output(get_listener_url());
   InputRecorder first(get_caller_url(port_));

@@ -77,6 +77,18 @@ TEST(InputContent, FollowsAChangedPmt) {
   EXPECT_FALSE(is_content(tables, kVideoPid));
 }
 
+TEST(InputHealth, IsStalledAndNotSilentWhileTheInputWithholdsPackets) {
+  const Instant start_time{1h};
+  InputHealth health;
+  health.add_packet({start_time, Buffer(100, 1)});
+  health.note_input_stall(start_time + 2s);
+  health.poll(start_time + 1s, 100ms);
+  EXPECT_EQ(health.poll(start_time + 1100ms, 100ms), start_time + 2s);
+  EXPECT_EQ(health.get_state(), InputState::kStalled);
+  health.poll(start_time + 2s, 100ms);
+  EXPECT_EQ(health.get_state(), InputState::kSilent);
+}
+
 TEST(InputHealth, WaitsForTheLibraryOnceAfterAStall) {
   InputHealth health;
   health.add_packet({Instant{1s}, Buffer{1}});
