@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "archive/protocol/replica_placement.h"
+#include "core/base/limited_log.h"
 
 namespace feedrelay {
 namespace {
@@ -175,7 +176,8 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   for (const FeedStandbyRun& run : reply.standby_runs) store_.merge_standby_run(run);
   for (const DeletionOrder& order : reply.orders) {
     if (store_.add_order(order, credentials_)) continue;
-    spdlog::error("{}: ignored a deletion from {} that the authority has not signed", name_, peer.link.get_name());
+    log_limited(spdlog::level::err, "{}: ignored a deletion from {} that the authority has not signed", name_,
+                peer.link.get_name());
   }
   embargo_.merge_peer_state(now, reply.embargo);
   peer.disk_ids = std::move(reply.disk_ids);

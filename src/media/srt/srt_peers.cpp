@@ -7,6 +7,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/base/limited_log.h"
 #include "media/common/input.h"
 #include "media/common/source_selector.h"
 #include "platform/clock.h"
@@ -48,7 +49,8 @@ void SrtPeers::remove_peers(const Predicate& should_remove) {
       return false;
     }
     if (peer.is_open())
-      spdlog::warn("{}: closed the connection to {} for another one", name_, peer.address.to_string());
+      log_limited(spdlog::level::warn, "{}: closed the connection to {} for another one", name_,
+                  peer.address.to_string());
     // A decoder that acknowledged until it closed the connection has left, and misses nothing.
     if (peer.is_silent) update_dropped_count(peer, peer.dropped_count + peer.unacknowledged_count);
     if (peer.read_bytes > 0 && peer.received_bytes > peer.read_bytes)
@@ -71,11 +73,12 @@ void SrtPeers::add_peer(Instant now, SRTSOCKET socket, const SocketAddress& addr
   }
   const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
   srt_epoll_update_usock(epoll_id_, socket, &events);
-  spdlog::info("{}: connected to {}", name_, address.to_string());
+  log_limited(spdlog::level::info, "{}: connected to {}", name_, address.to_string());
   // Only enforcedencryption=0 lets such a connection be made.
   if (const int32_t state = get_srt_socket_value(socket, SRTO_RCVKMSTATE);
       state == SRT_KM_S_BADSECRET || state == SRT_KM_S_NOSECRET) {
-    spdlog::warn("{}: the passphrase of {} differs, so packets cannot be decrypted", name_, address.to_string());
+    log_limited(spdlog::level::warn, "{}: the passphrase of {} differs, so packets cannot be decrypted", name_,
+                address.to_string());
   }
   // A single connection that is silent stays beside its successor: it may resume, or still have packets to release.
   bool needs_room = count_open_peers() >= std::max<size_t>(max_live_count_, 2);
@@ -161,7 +164,7 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   const auto unacknowledged_count = static_cast<uint64_t>(get_srt_socket_value(peer.socket, SRTO_SNDDATA));
   if (srt_bstats(peer.socket, &stats, 0) != 0) {
     peer.unacknowledged_count = std::max(peer.unacknowledged_count, unacknowledged_count);
-    spdlog::warn("{}: the connection to {} has ended", name_, peer.address.to_string());
+    log_limited(spdlog::level::warn, "{}: the connection to {} has ended", name_, peer.address.to_string());
     const std::chrono::milliseconds latency(get_srt_socket_value(peer.socket, SRTO_RCVLATENCY));
     peer.removal_time = is_input ? now + latency + kTakeoverTimeout : now;
     return;

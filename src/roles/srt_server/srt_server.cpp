@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/base/limited_log.h"
 #include "core/base/random.h"
 #include "core/wire/block_cipher.h"
 #include "transport/srt/srt_stream_id.h"
@@ -199,8 +200,9 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
 
 bool SrtServer::check_latency(const SocketAddress& address, const std::string& holder, Duration latency) {
   if (latency < config_->delay) return true;
-  spdlog::warn("refused SRT receiver {} of {}: its latency of {} ms is not below the network's delay of {} ms",
-               address.to_string(), holder, latency / 1ms, config_->delay / 1ms);
+  log_limited(spdlog::level::warn,
+              "refused SRT receiver {} of {}: its latency of {} ms is not below the network's delay of {} ms",
+              address.to_string(), holder, latency / 1ms, config_->delay / 1ms);
   ++status_.refusals["latency_too_high"];
   return false;
 }
@@ -286,8 +288,10 @@ void SrtServer::record_end(Instant now, const SrtSession& session) {
     ++status_.refusals[session.get_close_reason()];
     if (session.get_close_reason() == "cpu_saturated") pause_end_ = now + kSaturationPause;
   }
-  spdlog::info("{} SRT caller {} of {} for feed {}: {}", sender != nullptr ? "disconnected" : "refused",
-               request.route.remote.to_string(), session.get_holder(), session.get_feed(), session.get_close_reason());
+  const std::string description = fmt::format("{} of {} for feed {}: {}", request.route.remote.to_string(),
+                                              session.get_holder(), session.get_feed(), session.get_close_reason());
+  if (sender != nullptr) return log_limited(spdlog::level::info, "disconnected SRT caller {}", description);
+  log_limited(spdlog::level::info, "refused SRT caller {}", description);
 }
 
 }  // namespace feedrelay
