@@ -11,8 +11,7 @@
 
 namespace feedrelay {
 
-// Records what is sent. Aborts on a link message that is oversized, as a real connection does, or that the peer could
-// not decode.
+// Records what is sent. Aborts on a link message that is oversized, or that the peer could not decode.
 class RecordingConnection final : public Connection {
  public:
   explicit RecordingConnection(bool is_node) : peer{.name = "peer", .is_node = is_node} {}

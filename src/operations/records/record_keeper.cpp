@@ -419,6 +419,7 @@ std::vector<uint32_t> RecordKeeper::list_source_regions(Instant now) const {
   for (const auto& [region, gateways] : gateways_) {
     if (region != self_.region && std::ranges::any_of(gateways, has_answered)) hashes.push_back(hash_feed_name(region));
   }
+  hashes.resize(std::min(hashes.size(), Heartbeat::kMaxRegionCount));
   return hashes;
 }
 

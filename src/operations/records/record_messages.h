@@ -71,6 +71,7 @@ struct FeedInputs {
 // From a node to the gateways of its region.
 struct Heartbeat {
   static constexpr uint8_t kType = kFirstRecordMessageType;
+  static constexpr size_t kMaxRegionCount = 200;
   uint64_t run_id = 0;                   // Changes when the node restarts or has been paused.
   bool has_stalled_feeds = false;        // Requests OffAirFeeds.
   std::vector<uint32_t> source_regions;  // Gateways only: the hashes of the regions that answer its requests.

@@ -228,5 +228,33 @@ TEST(EpochIdTest, FeedsThatShareOneIdDoNotShareOthers) {
   EXPECT_NE(make_epoch_id(other_feed, uint64_t{2} << 32), make_epoch_id("feed", uint64_t{2} << 32));
 }
 
+TEST_F(LinkGuardTest, AnswersForManyUnknownFeedsBesideOneStreamAreSplitIntoMessages) {
+  constexpr size_t kUnknownFeedCount = 256;
+  publish_packets(1);
+  Downstream& gateway = add_downstream(true);
+  for (size_t index = 0; index < kUnknownFeedCount; ++index) {
+    LinkReport report = make_report();
+    report.entries = {{.feed = fmt::format("{:0{}}", index, kMaxNameBytes), .mode = PullMode::kLive}};
+    ASSERT_TRUE(receive_report(gateway, report));
+  }
+  for (int step = 0; step < 400; ++step) {
+    LinkReport report = make_report();
+    report.echo->send_time = decode_message<LinkProgress>(gateway.connection.messages.back())->send_time;
+    receive_report(gateway, report);
+    publish_packets(4);
+    run_for(5ms);
+  }
+  run_for(50ms);
+  EXPECT_EQ(gateway.connection.packets.size(), published_end);
+  std::set<std::string> unknown_feeds;
+  for (const Buffer& message : gateway.connection.messages) {
+    const LinkProgress progress = decode_message<LinkProgress>(message).value();
+    for (const FeedProgress& entry : progress.entries) {
+      if (entry.is_feed_unknown()) unknown_feeds.insert(entry.feed);
+    }
+  }
+  EXPECT_EQ(unknown_feeds.size(), kUnknownFeedCount);
+}
+
 }  // namespace
 }  // namespace feedrelay
