@@ -64,6 +64,11 @@ bool RevocationList::is_denied(const Identity& identity) const {
 
 bool RevocationList::is_denied(const std::string& serial) const { return is_denied(Identity{.serial = serial}); }
 
+bool RevocationList::is_revoked(const Identity& identity) const {
+  const std::lock_guard lock(mutex_);
+  return current_entries_.find_state(identity) == CertificateState::kRevoked;
+}
+
 void RevocationList::add_node_identity(const Identity& node) {
   const std::lock_guard lock(mutex_);
   node_identities_.try_emplace(node.serial, node);

@@ -17,6 +17,7 @@
 #include "core/base/ids.h"
 #include "core/base/range_set.h"
 #include "core/security/entry_exchange.h"
+#include "core/security/list_confirmation.h"
 #include "core/security/revocation.h"
 #include "core/security/rights.h"
 
@@ -59,6 +60,8 @@ class RevocationList {
   bool is_denied(const Identity& identity) const;
   // The same, without regard to the entries of names.
   bool is_denied(const std::string& serial) const;
+  // True if the certificate is revoked, which no later entry can undo.
+  bool is_revoked(const Identity& identity) const;
   // Records the name and issue time that belong to a node's serial, for may_deny_node.
   void add_node_identity(const Identity& node);
   // is_denied for the node with `serial`. If its identity is not recorded, the entry of any node's name may cover it.
@@ -87,6 +90,7 @@ class RevocationList {
   std::optional<size_t> find_index(uint64_t entry_id) const;
   std::optional<Revocation> find_entry_at(size_t index) const;
   EntryExchange& get_exchange() { return exchange_; }
+  ListConfirmation& get_confirmation() { return confirmation_; }
 
   // `listener` is called on each thread that has added an entry. It has to store a snapshot and to call
   // record_storage_result. Set it before other threads use the list. Without one, every entry counts as stored.
@@ -119,6 +123,7 @@ class RevocationList {
   std::map<std::string, Identity> node_identities_;  // By serial.
   bool has_node_name_entry_ = false;
   EntryExchange exchange_;
+  ListConfirmation confirmation_;
   std::function<void()> listener_;  // Last, because it may own a thread that uses the other members.
 };
 

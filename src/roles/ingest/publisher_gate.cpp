@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/base/limited_log.h"
+#include "core/security/revocation_list.h"
 #include "roles/protocol/epoch_limiter.h"
 #include "roles/protocol/handover.h"
 #include "transport/link/timing.h"
@@ -434,7 +436,12 @@ void PublisherGate::read_missing_tail(const std::string& feed_name, PredecessorE
 
 std::optional<Verdict> PublisherGate::check_rights(Instant now, const Session& session, const std::string& feed) {
   const Identity& identity = session.connection->get_peer();
-  if (!matches_feed(identity.grant.publish_feeds, feed)) return Verdict{Decision::kRefused, "forbidden"};
+  if (!matches_feed(identity.grant.publish_feeds, feed)) {
+    // An amendment that this node has missed may cover the feed.
+    const Credentials& credentials = session.connection->get_environment().credentials;
+    const bool is_final = credentials.get_revocations().get_confirmation().is_confirmed(now);
+    return Verdict{Decision::kRefused, "forbidden", is_final ? std::nullopt : std::optional<Duration>(1s)};
+  }
   const Duration time_to_start = identity.grant.not_before - session.connection->get_environment().get_wall_time(now);
   if (time_to_start > 0s) return Verdict{Decision::kRefused, "grant_not_started", time_to_start};
   return std::nullopt;
@@ -443,7 +450,7 @@ std::optional<Verdict> PublisherGate::check_rights(Instant now, const Session& s
 Verdict PublisherGate::decide(Instant now, Session& session, const PublishRequest& request) {
   const Identity& identity = session.connection->get_peer();
   const std::optional<Verdict> refusal = check_rights(now, session, request.feed);
-  if (refusal && refusal->is_final_refusal()) return *refusal;
+  if (refusal && refusal->reason == "forbidden") return *refusal;
   const FeedConfig* feed = config_->find_feed(request.feed);
   if (feed == nullptr) return {Decision::kRefused, "unknown_feed"};
   if (feed->venue != venue_ || !identity.grant.covers_venue(feed->venue)) return {Decision::kRefused, "wrong_venue"};
@@ -472,7 +479,8 @@ Verdict PublisherGate::decide(Instant now, Session& session, const PublishReques
       incumbent->close();
     }
   }
-  spdlog::info("{} publishes {} in epoch {:016x}", identity.name, request.feed, static_cast<uint64_t>(request.epoch));
+  log_limited(spdlog::level::info, "{} publishes {} in epoch {:016x}", identity.name, request.feed,
+              static_cast<uint64_t>(request.epoch));
   open_link(now, session);
   if (!request.is_claim) session.predecessor_end = find_predecessor_end(request);
   on_change_(nullptr);

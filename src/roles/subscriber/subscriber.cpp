@@ -101,6 +101,8 @@ class Subscriber::State final : public SubscriberHost {
     successor->resender_ = std::move(resender_);
     successor->reporter_.skip_output_losses();
     successor->review_time_ = now;
+    // Until the expiry, the gateways would accept it again.
+    if (now >= stop_time_) successor->start_time_ = stop_time_ + kExpiryLead;
     return successor;
   }
 
@@ -111,10 +113,10 @@ class Subscriber::State final : public SubscriberHost {
 
   Instant poll(Instant now) {
     if (is_closed_) return kNever;
+    if (now < start_time_) return start_time_;
     // Before any release, because the final report does not count what an output still queues.
     if (acceptance_time_ && is_grant_expiring(now)) {
-      close();
-      listener_.on_verdict(now, {Decision::kRefused, "certificate_expired"});
+      end_at_expiry(now);
       return kNever;
     }
     reporter_.note_lateness(now, now - planned_review_time_);
@@ -165,7 +167,7 @@ class Subscriber::State final : public SubscriberHost {
     environment_.seed = random_.draw_bits();
     endpoint_.emplace(environment_);
     for (const PeerId id : lost_peers) selector_->remove_peer(now, id, CloseReason::kClosedByPeer);
-    review_time_ = expiry_check_time_ = now;
+    review_time_ = expiry_check_time_ = start_time_ = now;
   }
 
   std::optional<UnsentReport> create_interim_report() const {
@@ -379,6 +381,18 @@ class Subscriber::State final : public SubscriberHost {
       expiry_check_time_ = now + 1s;
     }
     return now >= stop_time_;
+  }
+
+  // This process may have missed an amendment, so the successor asks the gateways, and only their refusal is final. A
+  // subscriber inside an edge has the entries of that node.
+  void end_at_expiry(Instant now) {
+    if (options_.pinned_edge || is_refused_) {
+      close();
+      return listener_.on_verdict(now, {Decision::kRefused, "certificate_expired"});
+    }
+    if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
+    is_refused_ = has_window_ended_ = true;
+    send_final_report();
   }
 
   // Nothing acknowledges it, so every edge gets copies.
@@ -636,6 +650,7 @@ class Subscriber::State final : public SubscriberHost {
   std::vector<RangeScheduler::Candidate> candidates_;
   std::pair<std::optional<PeerId>, absl::InlinedVector<PeerId, 2>> sources_;  // As the selector was last told.
   std::optional<Instant> acceptance_time_;
+  Instant start_time_ = kLongAgo;  // Of the first request.
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
   Instant poll_time_ = kLongAgo;
@@ -669,9 +684,11 @@ void Subscriber::set_rank(size_t rank) { state_->set_rank(rank); }
 const Feed& Subscriber::get_feed() const { return state_->get_feed(); }
 void Subscriber::close() { state_->close(); }
 void Subscriber::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
+  replace_ended_state(now);
   state_->replace_gateways(now, std::move(gateways));
 }
 void Subscriber::replace_credentials(Instant now, Credentials credentials) {
+  replace_ended_state(now);
   state_->replace_credentials(now, std::move(credentials));
 }
 const std::vector<UnsentReport>& Subscriber::get_unsent_reports() const { return state_->get_resender().get_reports(); }
@@ -679,8 +696,11 @@ void Subscriber::add_unsent_report(UnsentReport report) { state_->get_resender()
 void Subscriber::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);
 }
-Instant Subscriber::poll(Instant now) {
+void Subscriber::replace_ended_state(Instant now) {
   if (state_->has_window_ended()) state_ = state_->create_successor(now);
+}
+Instant Subscriber::poll(Instant now) {
+  replace_ended_state(now);
   const Instant deadline = state_->poll(now);
   return state_->has_window_ended() ? now : deadline;
 }

@@ -84,6 +84,9 @@ class Subscriber final : public Node {
 
  private:
   class State;
+
+  void replace_ended_state(Instant now);
+
   std::unique_ptr<State> state_;
 };
 

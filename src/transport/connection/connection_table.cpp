@@ -143,6 +143,11 @@ tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant 
   return std::min<Duration>(expiry - wall_time, 1s);
 }
 
+bool ConnectionTable::is_rejection_final(Instant now, const Identity& client) const {
+  return environment_.credentials.get_revocations().get_confirmation().is_confirmed(now) ||
+         has_listed_serial(revoked_serials_, client) || revocations_.is_revoked(client);
+}
+
 const TokenKeys& ConnectionTable::get_token_keys() {
   return token_keys_ ? *token_keys_ : token_keys_.emplace(environment_.credentials);
 }

@@ -55,6 +55,8 @@ class ConnectionTable {
   void set_revoked_serials(Instant now, std::vector<std::string> serials);
   // How long both this endpoint's certificate and `peer`'s remain valid, or why they are not valid.
   tl::expected<Duration, CloseReason> check_certificates(Instant now, const Identity& peer) const;
+  // False if `client` has failed that check only by entries that may be out of date.
+  bool is_rejection_final(Instant now, const Identity& client) const;
 
   bool is_revoked(const Identity& peer) const;
   // `issuer` may come from a token, which has its serial but not its name.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/limited_log.h"
 #include "core/base/prefetch.h"
 #include "core/security/protocol_version.h"
 #include "core/wire/codec.h"
@@ -278,6 +279,13 @@ void SecureConnection::poll(Instant now) {
   if (is_established()) {
     get_revocations().apply_amendment(peer_);
     const auto validity = table_.check_certificates(now, peer_);
+    if (!validity && !peer_.is_node && !table_.is_rejection_final(now, peer_)) {
+      log_limited(spdlog::level::warn,
+                  "the certificate of {} is expired or suspended here, but no gateway confirms that this node has the "
+                  "newest amendments; the client will retry",
+                  peer_.name);
+      return fail(now, CloseReason::kClosedByPeer);
+    }
     if (!validity) return fail(now, validity.error());
     // The peer may be an impostor. If it is not, it connects again with its certificate.
     if (issuer_ && table_.is_issuer_revoked(*issuer_)) return fail(now, CloseReason::kIssuerRevoked);
@@ -286,7 +294,7 @@ void SecureConnection::poll(Instant now) {
     if (time_to_idle <= 0s) return fail(now, CloseReason::kIdleTimeout);
     deadline = std::min(deadline, now + std::min(time_to_idle, *validity));
     poll_delegation(now);
-    deadline = std::min({deadline, poll_revocations(now), delegation_time_, poll_mtu(now)});
+    deadline = std::min({deadline, poll_revocations(now), poll_digest_request(now), delegation_time_, poll_mtu(now)});
   }
   table_.set_deadline(local_id_, deadline);
 }

@@ -133,6 +133,8 @@ class SecureConnection final : public Connection {
   size_t list_packets(size_t path_index, std::span<const Packet* const> packets, const Block* tags,
                       Datagram* datagrams);
   // As one datagram of any size.
+  // Logs an error and returns false if `message` exceeds kMaxMessageBytes.
+  bool check_message_size(Bytes message) const;
   void send_frame(size_t path_index, const Route& route, Bytes frame);
   void send_plaintexts(size_t path_index, bool are_frames, std::span<const Bytes> plaintexts);
   void send_frame_on_all_paths(Bytes frame);
@@ -148,11 +150,12 @@ class SecureConnection final : public Connection {
   bool receive_mtu_frame(Instant now, size_t path_index, Bytes frame);
 
   Instant poll_revocations(Instant now);
-  // Returns false if `frame` is of another type.
+  Instant poll_digest_request(Instant now);
   void send_revocation_frame(Buffer frame);
   // Null unless both ends are nodes or the operator.
   EntryOfferer* find_entry_offerer();
   bool receive_offer_frame(Instant now, Bytes frame);
+  // Returns false if `frame` is of another type.
   bool receive_revocation_frame(Instant now, Bytes frame);
   void receive_revocations(Instant now, const RevocationFrame& frame);
   void answer_revocation_query(Instant now, const RevocationQueryFrame& query);
@@ -181,7 +184,8 @@ class SecureConnection final : public Connection {
   ConnectionId local_id_;
   Instant last_input_time_;
   Instant list_pause_end_ = kLongAgo;
-  Instant delegation_time_ = kNever;  // When a DelegationFrame is due.
+  Instant delegation_time_ = kNever;        // When a DelegationFrame is due.
+  Instant digest_request_time_ = kLongAgo;  // Of the last one.
   Instant next_mtu_log_time_ = kLongAgo;
   Duration message_wait_{};
   bool has_long_idle_timeout_ = false;

@@ -3,6 +3,25 @@
 #include "transport/connection/secure_connection.h"
 
 namespace feedrelay {
+namespace {
+
+// Each connection is polled once a second, so a confirmation is renewed in the first half of its lifetime.
+constexpr Duration kConfirmationRenewalAge = 500ms;
+constexpr Duration kDigestRequestInterval = 200ms;
+
+}  // namespace
+
+// A RevocationFrame without entries requests the peer's digest, which every acknowledgement has.
+Instant SecureConnection::poll_digest_request(Instant now) {
+  if (!peer_.is_node) return kNever;
+  const ListConfirmation& confirmation = get_revocations().get_confirmation();
+  if (confirmation.is_confirmed(now, kConfirmationRenewalAge) || !confirmation.is_source(peer_.name)) return kNever;
+  if (now >= digest_request_time_ + kDigestRequestInterval) {
+    digest_request_time_ = now;
+    send_frames_once(std::array{encode_message(RevocationFrame{})});
+  }
+  return digest_request_time_ + kDigestRequestInterval;
+}
 
 Instant SecureConnection::poll_revocations(Instant now) {
   RevocationList& list = get_revocations();
@@ -63,6 +82,9 @@ bool SecureConnection::receive_revocation_frame(Instant now, Bytes frame) {
     receive_revocations(now, *revocations);
   } else if (const auto acknowledgement = decode_message<RevocationAcknowledgementFrame>(frame)) {
     revocation_sender_.receive_acknowledgement(*acknowledgement, get_revocations());
+    if (peer_.is_node && acknowledgement->range.is_empty() &&
+        acknowledgement->digest == get_revocations().get_digest().value)
+      get_revocations().get_confirmation().record_match(digest_request_time_, peer_.name);
     table_.set_deadline(local_id_, now);
   } else if (const auto query = decode_message<RevocationQueryFrame>(frame)) {
     if (get_environment().credentials.get_identity().is_node) answer_revocation_query(now, *query);
@@ -80,6 +102,10 @@ void SecureConnection::receive_revocations(Instant now, const RevocationFrame& f
   if (frame.is_last && !get_environment().credentials.get_identity().is_node) list.add_source(peer_.name);
   // A client presents its own amendment before its first request.
   list.apply_amendment(peer_);
+  // Nodes that have started together must not confirm each other's stored lists. Sources are mutual, and always answer.
+  const ListConfirmation& confirmation = list.get_confirmation();
+  if (peer_.is_node && frame.range.is_empty() && !confirmation.is_confirmed(now) && !confirmation.is_source(peer_.name))
+    return;
   send_frame_on_all_paths(
       encode_message(RevocationAcknowledgementFrame{frame.range, frame.is_last, list.get_digest().value}));
 }

@@ -17,6 +17,7 @@ void SecureConnection::retain_if_revoked(Instant now, CloseReason reason) {
 }
 
 void SecureConnection::send_last_message(Bytes message) {
+  if (!check_message_size(message)) return;
   std::array<uint8_t, kMaxDatagramBytes> storage;
   for (size_t path_index = 0; is_dialler() && path_index < paths_.size(); ++path_index) {
     const Route* route = find_route(path_index);

@@ -85,6 +85,66 @@ TEST_F(AmendmentTest, AConnectionOutlastsItsCertificateAndEndsWithItsAmendment) 
   EXPECT_EQ(second.close_reason, CloseReason::kExpired);
 }
 
+class ConfirmationTest : public AmendmentTest {
+ protected:
+  ConfirmationTest() { get_list(server).get_confirmation().set_sources({"second"}); }
+
+  static Credentials issue_expired_credentials() {
+    Identity identity = make_client_identity("venue");
+    identity.expiry = kTestStartWallTime;
+    return issue_credentials(identity);
+  }
+  // Nullopt if the server keeps the connection.
+  std::optional<CloseReason> dial_server(TestEndpoint& endpoint) {
+    const RecordingHandler& handler = endpoint.dial(server);
+    network.run_for(500ms);
+    EXPECT_TRUE(handler.connect_time);
+    return handler.close_reason;
+  }
+
+  TestEndpoint expired_client{network, {make_test_address(6)}, issue_expired_credentials()};
+};
+
+TEST_F(ConfirmationTest, AStartingNodeRefusesNoClientForGoodWhoseAmendmentItHasMissed) {
+  add_entry(second_node, sign_rights(expired_client, make_rights("*")));
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
+  second_node.dial(server);
+  network.run_for(1s);
+  EXPECT_EQ(dial_server(expired_client), std::nullopt);
+}
+
+TEST_F(ConfirmationTest, AnExpiryIsFinalOnlyWhileASourceAnswers) {
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
+  second_node.dial(server);
+  for (int step = 0; step < 10; ++step) {
+    network.run_for(1s);
+    EXPECT_EQ(dial_server(expired_client), CloseReason::kExpired);
+  }
+  second_node.host.node = nullptr;
+  network.run_for(ListConfirmation::kLifetime);
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
+}
+
+TEST_F(ConfirmationTest, ASourceThatIsUnconfirmedItselfConfirmsNothing) {
+  get_list(second_node).get_confirmation().set_sources({"third"});
+  second_node.dial(server);
+  network.run_for(2s);
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
+  TestEndpoint third_node(network, {make_test_address(7)}, issue_credentials(make_node_identity("third")));
+  get_list(third_node).get_confirmation().set_sources({"second"});
+  third_node.dial(second_node);
+  network.run_for(1s);
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kExpired);
+}
+
+TEST_F(ConfirmationTest, ARevocationNeedsNoConfirmationUnlikeASuspension) {
+  const std::string& serial = client.credentials.get_identity().serial;
+  add_entry(server, sign_revocation({serial, CertificateState::kSuspended}));
+  EXPECT_EQ(dial_server(client), CloseReason::kClosedByPeer);
+  add_entry(server, sign_revocation({serial, CertificateState::kRevoked}));
+  EXPECT_EQ(dial_server(client), CloseReason::kRevoked);
+}
+
 TEST_F(AmendmentTest, AClientLearnsOnlyItsOwnAmendment) {
   const Revocation other = sign_amendment_entry("0123456789abcdef", make_rights("other"), 1);
   add_entry(server, other);

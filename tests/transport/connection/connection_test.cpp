@@ -4,6 +4,7 @@
 
 #include "core/wire/media_key.h"
 #include "tests/support/test_endpoint.h"
+#include "tests/support/test_feed.h"
 
 namespace feedrelay {
 namespace {
@@ -55,6 +56,22 @@ TEST_F(ConnectionTest, BatchOfLargestMessagesIsEncryptedAndAsLargeAsMedia) {
   EXPECT_EQ(network.history.back().bytes.size(), datagram.size());
   run_one_way();
   EXPECT_EQ(acceptor.messages, Messages(100, std::string(kMaxMessageBytes, 'x')));
+}
+
+TEST_F(ConnectionTest, AnOversizedMessageIsDroppedAlone) {
+  const Buffer small_message{'a'};
+  for (const size_t size : {kMaxMessageBytes + 1, 100 * kMaxMessageBytes}) {
+    const Buffer large_message(size, 'x');
+    const PacketRef packet = make_test_packet(EpochId{1}, size, 0s, false, 8);
+    dialler.connection->send_messages(0, std::vector<Bytes>{small_message, large_message, small_message});
+    dialler.connection->send_message(0, large_message);
+    dialler.connection->send_unsplit_message(0, large_message);
+    dialler.connection->send_media(0, std::array{packet.get()}, large_message);
+  }
+  acceptor.connection->enable_media_input();
+  run_one_way();
+  EXPECT_EQ(acceptor.messages, Messages(4, "a"));
+  EXPECT_EQ(acceptor.sequences.size(), 2);
 }
 
 TEST_F(ConnectionTest, ReplayedMessageIsCountedAndDropped) {

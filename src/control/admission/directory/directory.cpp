@@ -499,6 +499,10 @@ class Directory final : public RelayAdmissionService {
   void refuse_request(Instant now, Client& client, Denial denial) {
     leave_queue(client);
     client.reply = {.verdict = make_verdict(Decision::kRefused, denial)};
+    // An amendment that this node has missed may cover the feed.
+    if (denial == Denial::kForbidden &&
+        !environment_.credentials.get_revocations().get_confirmation().is_confirmed(now))
+      client.reply.verdict.retry_after = 1s;
     ++status_.refusals[client.reply.verdict.reason];
     record_waiting(now, client, denial, is_final(denial) ? RequestOutcome::kRejected : RequestOutcome::kRefused);
     send_reply(client);
