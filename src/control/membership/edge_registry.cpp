@@ -110,8 +110,9 @@ EnrollmentVerdict EdgeRegistry::check_new_run(Instant now, const Identity& ident
   const bool is_recovering = now < environment_.start_time + kRecoveryTime;
   if (!is_expired && !is_recovering) return EnrollmentVerdict::kAccepted;
   // Ed25519 signatures are deterministic.
-  const bool has_joined =
-      (request.receipt && request.receipt == sign_receipt(identity)) || is_listed_by_sibling(identity);
+  const bool has_joined = (request.receipt && request.receipt == sign_receipt(identity)) ||
+                          is_listed_by_sibling(identity) ||
+                          (host_.has_stored_enrollment && host_.has_stored_enrollment(identity));
   if (is_recovering && !(has_joined && request.edge.state == EdgeState::kRunning)) return EnrollmentVerdict::kPending;
   return has_joined ? EnrollmentVerdict::kAccepted : EnrollmentVerdict::kExpired;
 }
@@ -122,6 +123,14 @@ bool EdgeRegistry::is_listed_by_sibling(const Identity& identity) const {
   };
   return std::ranges::any_of(gateways_, [&](const auto& named) {
     return named.second.region == region_ && std::ranges::any_of(named.second.roster.entries, is_match);
+  });
+}
+
+bool EdgeRegistry::has_overdue_roster(Instant now) const {
+  return std::ranges::any_of(gateways_, [&](const auto& named) {
+    const Gateway& gateway = named.second;
+    return gateway.region == region_ && !gateway.roster.entries.empty() &&
+           now - gateway.heard_time >= kOverdueRosterTimeout;
   });
 }
 
@@ -269,7 +278,7 @@ void EdgeRegistry::decide_edges(Instant now) {
   std::vector<NodeConfig> edges;
   for (const auto& [region, entries] : regions) {
     const std::map<std::string, RosterDecision> decisions = merge_rosters(entries, listed_addresses_);
-    if (region == region_) apply_decisions(decisions);
+    if (region == region_) apply_decisions(now, decisions);
     for (const auto& [name, decision] : decisions) {
       const EdgeDescription& edge = decision.entry.edge;
       if (decision.verdict != EnrollmentVerdict::kAccepted || edge.state != EdgeState::kRunning ||
@@ -288,7 +297,7 @@ void EdgeRegistry::decide_edges(Instant now) {
   host_.on_edges_changed(edges_);
 }
 
-void EdgeRegistry::apply_decisions(const std::map<std::string, RosterDecision>& decisions) {
+void EdgeRegistry::apply_decisions(Instant now, const std::map<std::string, RosterDecision>& decisions) {
   for (auto next = enrollments_.begin(); next != enrollments_.end();) {
     Enrollment& enrollment = next->second;
     const auto decision = decisions.find(next->first);
@@ -301,7 +310,10 @@ void EdgeRegistry::apply_decisions(const std::map<std::string, RosterDecision>& 
       verdict = decision->second.verdict;
       enrollment.entry.enrollment_time = decision->second.entry.enrollment_time;
     }
-    enrollment.is_accepted = verdict == EnrollmentVerdict::kAccepted;
+    // The edges that this one conflicts with may have failed together with that roster's gateway.
+    if (verdict != EnrollmentVerdict::kAccepted && has_overdue_roster(now)) verdict = EnrollmentVerdict::kPending;
+    const bool was_accepted = std::exchange(enrollment.is_accepted, verdict == EnrollmentVerdict::kAccepted);
+    if (enrollment.is_accepted && !was_accepted && host_.store_enrollment) host_.store_enrollment(enrollment.identity);
     if (std::exchange(enrollment.awaits_reply, false) || !enrollment.is_accepted) send_reply(enrollment, verdict);
     next = enrollment.is_accepted ? std::next(next) : enrollments_.erase(next);
   }

@@ -1,5 +1,5 @@
 // A gateway's list of the joined edges of all regions. It enrolls those of its own region, gives them their
-// configuration, and exchanges rosters with the other gateways. All of its state is soft.
+// configuration, and exchanges rosters with the other gateways.
 #pragma once
 
 #include <functional>
@@ -28,6 +28,10 @@ class EdgeRegistry {
     std::function<void(const std::string& gateway, Buffer message)> send_to_gateway;
     // Called from poll when the running edges have changed. They are ordered by region and name.
     std::function<void(const std::vector<NodeConfig>& edges)> on_edges_changed;
+    // Optional. They keep which edges this gateway has accepted across its restarts, also with a new key, under which
+    // no receipt is valid. store_enrollment is called again for every run of an edge.
+    std::function<void(const Identity& edge)> store_enrollment{};
+    std::function<bool(const Identity& edge)> has_stored_enrollment{};
   };
 
   // It does not use environment.network.
@@ -64,6 +68,7 @@ class EdgeRegistry {
   // The verdict on a run that has no Enrollment, or kAccepted if only the merge of the rosters can refuse it.
   EnrollmentVerdict check_new_run(Instant now, const Identity& identity, const EnrollmentRequest& request) const;
   bool is_listed_by_sibling(const Identity& identity) const;
+  bool has_overdue_roster(Instant now) const;
   Signature sign_receipt(const Identity& identity) const;
   void send_reply(const Enrollment& enrollment, EnrollmentVerdict verdict) const;
   void receive_offer(Instant now, const std::string& sender, const RosterOffer& offer);
@@ -73,7 +78,7 @@ class EdgeRegistry {
   void skip_pause(Instant now);
   void expire_entries(Instant now);
   void decide_edges(Instant now);
-  void apply_decisions(const std::map<std::string, RosterDecision>& decisions);
+  void apply_decisions(Instant now, const std::map<std::string, RosterDecision>& decisions);
   void publish_roster(Instant now);
 
   Environment environment_;

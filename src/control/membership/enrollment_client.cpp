@@ -17,8 +17,9 @@ constexpr Duration kRetryInterval = 200ms;
 // After the first gateway's reply, for those of the others.
 constexpr Duration kObjectionTime = 750ms;
 constexpr Duration kVerdictLifetime = 2500ms;
-// A crashed edge frees its share and its addresses within this time, and siblings exchange their rosters.
-constexpr Duration kRefusalTimeout = kJoinedEdgeSilenceTimeout + 1s;
+// A crashed edge frees its share and its addresses within this time, even if a gateway fails just before it would have
+// reported the edge's silence.
+constexpr Duration kRefusalTimeout = kJoinedEdgeSilenceTimeout + kOverdueRosterTimeout + 1s;
 // The delay from which the Dialer derives its retransmission interval.
 constexpr Duration kNominalDelay = 2500ms;
 
@@ -241,6 +242,8 @@ std::optional<Error> EnrollmentClient::find_refusal(Instant now) const {
   const bool is_final =
       std::ranges::all_of(sessions_, [now](const auto& named) { return named.second->is_refusal_final(now); });
   for (const auto& [name, session] : sessions_) {
+    // The gateway that knows of this edge's enrollment may be down.
+    if (!is_final && !receipts_.empty() && session->find_verdict(now) == EnrollmentVerdict::kExpired) continue;
     // A running edge also outlasts an outage of the gateways that trust it.
     const bool counts = session->has_objection(now) || session->is_revoked() ||
                         (!has_acceptance && edge_.state == EdgeState::kEnrolling);

@@ -15,6 +15,8 @@ namespace feedrelay {
 inline constexpr Duration kEnrollmentRenewalInterval = 500ms;
 // After this silence, an edge's share of its token and its addresses go to an edge that needs them.
 inline constexpr Duration kJoinedEdgeSilenceTimeout = 3s;
+// After this silence of a gateway, its roster is no reason to refuse an edge.
+inline constexpr Duration kOverdueRosterTimeout = 1500ms;
 
 // One run of an edge passes through these in order.
 enum class EdgeState : uint8_t { kEnrolling, kRunning, kStopped };

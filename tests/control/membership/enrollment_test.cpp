@@ -17,9 +17,15 @@ class TestGateway final : public Node {
   using Peers = std::map<std::string, std::unique_ptr<TestGateway>>;
   using Link = std::function<void(const std::string& receiver, Buffer message)>;
 
-  TestGateway(const Environment& environment, Link send_to_gateway)
+  TestGateway(const Environment& environment, Link send_to_gateway, std::set<std::string>* stored_names)
       : registry(environment, {[this](PeerId peer, const Buffer& message) { send_to_edge(peer, message); },
-                               std::move(send_to_gateway), [this](const auto& changed) { edges = changed; }}),
+                               std::move(send_to_gateway), [this](const auto& changed) { edges = changed; },
+                               [stored_names](const Identity& edge) {
+                                 if (stored_names != nullptr) stored_names->insert(edge.name);
+                               },
+                               [stored_names](const Identity& edge) {
+                                 return stored_names != nullptr && stored_names->contains(edge.name);
+                               }}),
         endpoint_(environment, [this](Instant /*now*/, Connection& connection) {
           return &sessions_.emplace_back(*this, PeerId{sessions_.size()}, connection);
         }) {}
@@ -132,7 +138,8 @@ class EnrollmentTest : public testing::Test {
           random_.draw_fraction() >= loss_fraction_)
         gateways_.at(receiver)->inbox.emplace(network_.get_time() + network_.one_way_delay, std::pair(name, message));
     };
-    gateways_[name] = std::make_unique<TestGateway>(create_environment(*hosts_.at(name), credentials_.at(name)), send);
+    gateways_[name] = std::make_unique<TestGateway>(create_environment(*hosts_.at(name), credentials_.at(name)), send,
+                                                    has_state_directories_ ? &stored_names_[name] : nullptr);
     gateways_[name]->registry.set_config(config_, config_text_);
     hosts_.at(name)->node = gateways_[name].get();
   }
@@ -183,6 +190,8 @@ class EnrollmentTest : public testing::Test {
   std::map<std::string, Credentials> credentials_;
   TestGateway::Peers gateways_;
   std::list<TestEdge> edges_;
+  bool has_state_directories_ = false;  // Of the gateways that start from now on.
+  std::map<std::string, std::set<std::string>> stored_names_;
   bool is_partitioned_ = false;  // No gateway reaches another.
   std::set<std::string> cut_link_;
   double loss_fraction_ = 0;
@@ -306,6 +315,51 @@ TEST_F(EnrollmentTest, AGatewayThatWasDownUntilTheExpiryTrustsItsSibling) {
   hosts_.at("eu-1")->node = nullptr;
   network_.run_for(2 * EdgeRegistry::kRetentionTime);
   EXPECT_TRUE(edge.is_running() && is_listed(edge, "eu-2"));
+}
+
+TEST_F(EnrollmentTest, EdgesOutlastTheExpiryAndNewKeysOfAllGateways) {
+  has_state_directories_ = true;
+  for (const std::string name : {"eu-1", "eu-2"}) start_gateway(name);
+  const JoinToken token = issue_test_token(5, 15s);
+  const TestEdge& running_edge = join_edge(token);
+  TestEdge& stopped_edge = join_edge(token);
+  network_.run_for(15s);
+  stopped_edge.host->node = nullptr;
+  for (const std::string name : {"eu-1", "eu-2"}) {
+    credentials_.at(name) = issue_credentials(make_node_identity(name));
+    start_gateway(name);
+  }
+  network_.run_for(10s);
+  EXPECT_TRUE(running_edge.is_running() && is_listed(running_edge, "eu-1")) << running_edge.refusal;
+  EXPECT_EQ(join_edge(token, {.predecessor = &stopped_edge}).name, stopped_edge.name);
+  EXPECT_TRUE(is_refused(start_edge(token), "expired"));
+}
+
+TEST_F(EnrollmentTest, AnEdgeWithReceiptsWaitsForTheGatewayThatKnowsIt) {
+  hosts_.at("eu-2")->node = nullptr;
+  const TestEdge& edge = join_edge(issue_test_token(1, 5s));
+  network_.run_for(5s);
+  hosts_.at("eu-1")->node = nullptr;
+  start_gateway("eu-2");
+  network_.run_for(20s);
+  start_gateway("eu-1");
+  network_.run_for(5s);
+  EXPECT_TRUE(edge.is_running() && is_listed(edge, "eu-2")) << edge.refusal;
+}
+
+TEST_F(EnrollmentTest, TheReplacementOfACrashedEdgeEnrollsWheneverAGatewayCrashesToo) {
+  const JoinToken token = issue_test_token(1);
+  TestEdge* edge = &join_edge(token);
+  for (Duration crash_delay = 0s; crash_delay < 4s; crash_delay += 270ms) {
+    network_.run_for(3s);
+    edge->host->node = nullptr;
+    edge = &start_edge(token);
+    network_.run_for(crash_delay);
+    hosts_.at("eu-2")->node = nullptr;
+    network_.run_for(8s);
+    ASSERT_TRUE(edge->is_running()) << to_seconds(crash_delay) << " s: " << edge->refusal;
+    start_gateway("eu-2");
+  }
 }
 
 TEST_F(EnrollmentTest, APausedGatewayForgetsNoEdge) {
