@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "platform/clock.h"
+#include "platform/system_call.h"
 
 namespace feedrelay {
 namespace {
@@ -17,11 +18,11 @@ constexpr Duration kTimerLatency = 200us;
 }  // namespace
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+    : epoll_(require_success(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")),
+      wakeup_(require_success(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")),
       measurement_start_(read_monotonic_clock()) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
-  FEEDRELAY_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
+  require_success(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event), "cannot watch an eventfd");
 }
 
 void EventLoop::run() {
@@ -147,7 +148,7 @@ void EventLoop::run_pollers() {
 Watcher::Watcher(EventLoop& loop, int descriptor, EventLoop::Callback on_ready, uint32_t events)
     : loop_(loop), descriptor_(descriptor), events_(events), on_ready_(std::move(on_ready)) {
   epoll_event event{.events = events, .data = {.ptr = this}};
-  FEEDRELAY_CHECK(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor_, &event) == 0);
+  require_success(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor_, &event), "cannot watch a descriptor");
 }
 
 void Watcher::set_events(uint32_t events) {

@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "core/base/error.h"
+#include "core/base/limited_log.h"
 #include "platform/clock.h"
+#include "platform/system_call.h"
 #include "platform/thread_watchdog.h"
 
 namespace feedrelay {
@@ -19,10 +21,8 @@ constexpr Duration kHelperInterval = 200us;
 
 LoopPool::LoopPool(Options options)
     : options_(std::move(options)),
-      input_epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      helper_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
-  FEEDRELAY_CHECK(input_epoll_.is_open() && helper_timer_.is_open());
-}
+      input_epoll_(require_success(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")),
+      helper_timer_(require_success(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "cannot create a timerfd")) {}
 
 LoopPool::~LoopPool() {
   Lock lock(mutex_);
@@ -164,8 +164,12 @@ LoopPool::Entry* LoopPool::find_ready_entry(Instant now) {
 // Keeps one idle, as far as it could have a loop and a core.
 void LoopPool::add_helper_thread() {
   if (idle_helper_count_ > 0 || threads_.size() >= std::min(options_.max_thread_count, entries_.size())) return;
-  ++idle_helper_count_;
-  threads_.emplace_back([this] { run_helper_thread(); });
+  try {
+    threads_.emplace_back([this] { run_helper_thread(); });
+    ++idle_helper_count_;
+  } catch (const std::system_error& error) {
+    log_limited(spdlog::level::warn, "cannot add a thread to the {} of the pool: {}", threads_.size(), error.what());
+  }
 }
 
 void LoopPool::set_helper_timeout(Duration timeout) const {

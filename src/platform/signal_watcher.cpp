@@ -2,22 +2,29 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "core/base/error.h"
+#include "platform/stop_deadline.h"
+#include "platform/system_call.h"
 
 namespace feedrelay {
 namespace {
+
+constexpr std::array kStopSignals{SIGINT, SIGTERM, SIGQUIT, SIGALRM};
 
 // Never closed, because a handler may still be running on another thread.
 std::array<int, 2> signal_pipe{-1, -1};
 
 int open_signal_pipe() {
-  if (signal_pipe[0] < 0) FEEDRELAY_CHECK(pipe2(signal_pipe.data(), O_CLOEXEC | O_NONBLOCK) == 0);
+  if (signal_pipe[0] < 0) require_success(pipe2(signal_pipe.data(), O_CLOEXEC | O_NONBLOCK), "cannot create a pipe");
   return signal_pipe[0];
 }
 
 void forward_signal(int signal_number) {
   const int saved_errno = errno;
   [[maybe_unused]] const ssize_t size = write(signal_pipe[1], &signal_number, sizeof signal_number);
+  if (std::ranges::count(kStopSignals, signal_number) > 0) record_stop_signal();
   errno = saved_errno;
 }
 
@@ -34,7 +41,7 @@ struct sigaction install_handler(int signal_number) {
 }  // namespace
 
 std::vector<int> list_stop_signals(const std::vector<int>& other_signals) {
-  std::vector<int> numbers{SIGINT, SIGTERM, SIGQUIT, SIGALRM};
+  std::vector<int> numbers(kStopSignals.begin(), kStopSignals.end());
   numbers.insert(numbers.end(), other_signals.begin(), other_signals.end());
   return numbers;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "platform/input_timestamps.h"
+#include "platform/listen_addresses.h"
 #include "platform/real_time_priority.h"
 #include "platform/socket_errors.h"
 
@@ -40,8 +41,8 @@ UdpNetwork::UdpNetwork(std::vector<UdpSocket> sockets)
 Result<std::unique_ptr<UdpNetwork>> UdpNetwork::open(const std::vector<SocketAddress>& addresses) {
   if (addresses.empty()) return make_error("no UDP address to bind");
   std::vector<UdpSocket> sockets;
-  for (const SocketAddress& address : addresses) {
-    Result<UdpSocket> socket = UdpSocket::open(address);
+  for (const Binding& binding : list_bindings(addresses)) {
+    Result<UdpSocket> socket = UdpSocket::open(binding.address, {.allows_absent_address = binding.is_absent});
     if (!socket) return tl::unexpected(socket.error());
     sockets.push_back(std::move(*socket));
   }

@@ -201,7 +201,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   result.is_wildcard_ = feedrelay::is_wildcard(address);
   result.reports_local_address_ = options.reports_local_address;
   const int descriptor = result.get_descriptor();
-  if (descriptor < 0) return make_error("cannot create a UDP socket for {}: {}", address.to_string(), describe_errno());
+  if (descriptor < 0) return make_system_error(fmt::format("cannot create a UDP socket for {}", address.to_string()));
 
   set_buffer_sizes(descriptor, options);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
@@ -213,6 +213,7 @@ Result<UdpSocket> UdpSocket::create(const SocketAddress& address, const UdpSocke
   if (result.is_wildcard_ && options.reports_local_address) {
     set_option(descriptor, address.is_ipv4() ? SOL_IP : SOL_IPV6, address.is_ipv4() ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
   }
+  if (options.allows_absent_address) set_option(descriptor, SOL_IP, IP_FREEBIND, 1);
   if (options.reuses_address) set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   if (joins_group) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   socklen_t size = native.get_size();

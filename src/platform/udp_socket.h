@@ -25,6 +25,8 @@ struct UdpSocketOptions {
   bool is_ipv6_only = false;       // [::] does not receive IPv4.
   unsigned interface_index = 0;    // If it is not 0, only this interface is used.
   bool steers_by_address = false;  // A group distributes datagrams by their source, not by select_worker.
+  // The address may be assigned to the host later.
+  bool allows_absent_address = false;
 };
 
 // What UdpSocket::receive learns besides the datagrams. It is current during each callback.

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "platform/cpu_quota.h"
+#include "platform/listen_addresses.h"
 
 namespace feedrelay {
 namespace {
@@ -17,7 +18,8 @@ constexpr size_t kMaxPendingForwardCount = 1024;
 constexpr int kExtraReceiveBytes = 3 * kDefaultSocketBufferBytes;
 
 Result<UdpSocket> open_dial_socket(const SocketAddress& listen_address, const std::vector<uint16_t>& listen_ports) {
-  Result<UdpSocket> socket = UdpSocket::open({.ip = listen_address.ip}, {.extra_receive_bytes = kExtraReceiveBytes});
+  Result<UdpSocket> socket = UdpSocket::open(
+      {.ip = listen_address.ip}, {.extra_receive_bytes = kExtraReceiveBytes, .allows_absent_address = true});
   // The port may be a listen port on another IP address. It stays bound during the next attempt.
   if (socket && std::ranges::count(listen_ports, socket->get_address().port) > 0)
     return open_dial_socket(listen_address, listen_ports);
@@ -106,11 +108,10 @@ WorkerPool::~WorkerPool() { stop(); }
 Result<std::unique_ptr<WorkerPool>> WorkerPool::open(const std::vector<SocketAddress>& addresses, size_t worker_count) {
   FEEDRELAY_CHECK(!addresses.empty() && worker_count > 0);
   std::vector<std::vector<UdpSocket>> sockets(worker_count);
-  for (auto address = addresses.begin(); address != addresses.end(); ++address) {
-    // Several paths may share one wildcard socket.
-    if (address->port != 0 && std::find(addresses.begin(), address, *address) != address) continue;
+  for (const Binding& binding : list_bindings(addresses)) {
     Result<std::vector<UdpSocket>> group =
-        UdpSocket::open_group(*address, worker_count, {.extra_receive_bytes = kExtraReceiveBytes});
+        UdpSocket::open_group(binding.address, worker_count,
+                              {.extra_receive_bytes = kExtraReceiveBytes, .allows_absent_address = binding.is_absent});
     if (!group) return tl::unexpected(group.error());
     for (size_t index = 0; index < worker_count; ++index) sockets[index].push_back(std::move((*group)[index]));
   }

@@ -202,7 +202,6 @@ def test_delivery_resumes_after_hundreds_of_send_errors(request, network, live_f
     assert network.read_log("gateway-east").count("Permission denied") <= 4
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a node binds every address at its start")
 def test_a_gateway_starts_while_the_local_address_of_one_path_is_absent(network):
     name, gateway = next(item for item in network.get_nodes().items() if item[1]["role"] == "gateway")
     listen_addresses = json.dumps([gateway["addresses"][0], "192.0.2.1:6999"])

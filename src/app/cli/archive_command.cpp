@@ -20,9 +20,9 @@ struct ArchiveArguments {
 };
 
 ExitStatus run_archive_command(const ArchiveArguments& arguments) {
-  prepare_node_signals();
+  prepare_node_signals(kNodeStopTimeout);
   Result<NodeSetup> setup = load_node_setup(arguments.config_path, arguments.node_name);
-  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  if (!setup) return report_setup_failure(setup.error());
   if (setup->node.role != Role::kArchive) {
     return report_failure(ExitStatus::kBadUsage,
                           {fmt::format("node \"{}\" has the role {}; run it with `feedrelay relay`", setup->node.name,

@@ -11,6 +11,7 @@
 #include "operations/admin/credential_files.h"
 #include "operations/admin/grant_record.h"
 #include "operations/admin/toml_json.h"
+#include "platform/listen_addresses.h"
 
 namespace feedrelay {
 namespace {
@@ -55,6 +56,21 @@ void warn_of_outputs_without_grant(const NetworkConfig& config) {
   }
 }
 
+// Only the node itself fails on such a conflict, so the other nodes still load the file.
+Result<> check_listen_addresses(const NodeConfig& node) {
+  const bool is_archive = node.role == Role::kArchive;
+  if (!is_archive && !node.srt_address) return {};
+  for (const SocketAddress& other :
+       is_archive ? node.get_bulk_listen_addresses() : std::vector{node.get_srt_listen_address()}) {
+    for (const SocketAddress& address : node.get_listen_addresses()) {
+      if (!covers_address(address, other) && !covers_address(other, address)) continue;
+      return make_error("node \"{}\" cannot bind both {} and its {} address {}; give them different ports", node.name,
+                        address.to_string(), is_archive ? "bulk" : "SRT", other.to_string());
+    }
+  }
+  return {};
+}
+
 Result<std::string> describe_file(const CheckOptions& options) {
   if (options.profile_path) {
     return load_profile(*options.profile_path).map([&](const Profile& profile) {
@@ -63,6 +79,11 @@ Result<std::string> describe_file(const CheckOptions& options) {
   }
   const Result<NetworkConfig> config = load_network_config(options.config_path);
   if (!config) return tl::unexpected(config.error());
+  for (const NodeConfig& node : config->nodes) {
+    if (options.node_name.value_or(node.name) != node.name) continue;
+    if (const Result<> valid = check_listen_addresses(node); !valid)
+      return tl::unexpected(valid.error().add_context(options.config_path));
+  }
   if (!options.node_name) {
     warn_of_adjacent_archives(*config);
     warn_of_outputs_without_grant(*config);
@@ -81,7 +102,7 @@ Result<std::string> describe_file(const CheckOptions& options) {
 
 ExitStatus run_check(const CheckOptions& options) {
   const Result<std::string> description = describe_file(options);
-  if (!description) return report_failure(ExitStatus::kBadUsage, description.error());
+  if (!description) return report_setup_failure(description.error());
   fmt::print("{}", *description);
   return ExitStatus::kSuccess;
 }

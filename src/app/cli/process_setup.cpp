@@ -53,12 +53,13 @@ void prepare_process() {
   }
 }
 
-void exit_on_stop_signals() {
+void exit_on_stop_signals(std::optional<StopTimeout> timeout) {
   for (const int number : list_stop_signals()) FEEDRELAY_CHECK(std::signal(number, [](int) { _exit(0); }) != SIG_ERR);
+  enforce_stop_deadline(timeout);
 }
 
-void prepare_node_signals() {
-  exit_on_stop_signals();
+void prepare_node_signals(std::optional<StopTimeout> timeout) {
+  exit_on_stop_signals(timeout);
   SignalWatcher::queue_signal(SIGHUP);
 }
 

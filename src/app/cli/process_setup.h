@@ -5,16 +5,18 @@
 
 #include "core/base/error.h"
 #include "core/base/units.h"
+#include "platform/stop_deadline.h"
 
 namespace feedrelay {
 
 // Call it before any file is opened.
 void prepare_process();
-// While no SignalWatcher exists, the stop signals end the process at once with exit status 0.
-void exit_on_stop_signals();
+// While no SignalWatcher exists, the stop signals end the process at once with exit status 0. While one exists,
+// `timeout` applies as in enforce_stop_deadline.
+void exit_on_stop_signals(std::optional<StopTimeout> timeout = {});
 // The same, and a SIGHUP is kept for the next SignalWatcher, so that a reload during start-up does not kill the
 // process.
-void prepare_node_signals();
+void prepare_node_signals(std::optional<StopTimeout> timeout = {});
 // For a command that ends by itself: the stop signals, and SIGHUP unless it is ignored, as under nohup(1).
 std::vector<int> list_interrupt_signals();
 // Ends the process with `exit_status` if it still runs after `timeout`, for instance in a join of a hung disk's thread.

@@ -7,7 +7,6 @@
 #include "app/daemon/joined_edge.h"
 #include "app/daemon/relay_host.h"
 #include "operations/admin/config_values.h"
-#include "platform/host_resolver.h"
 #include "platform/huge_code_pages.h"
 
 namespace feedrelay {
@@ -31,7 +30,7 @@ Result<> parse_addresses(const char* option, const std::vector<std::string>& tex
   if (texts.size() > kMaxPaths)
     return make_error("{} is given {} times; expected at most {}, one per path", option, texts.size(), kMaxPaths);
   for (const std::string& text : texts) {
-    const Result<SocketAddress> address = parse_address(text, resolve_host);
+    const Result<SocketAddress> address = parse_address(text, resolve_node_host);
     if (!address) return tl::unexpected(address.error().add_context(option));
     if (std::ranges::count(addresses, *address) > 0) return make_error("{} {} is given twice", option, text);
     addresses.push_back(*address);
@@ -46,7 +45,7 @@ Result<JoinOptions> parse_join_options(const RelayArguments& arguments) {
   NodeConfig& node = options.node;
   if (arguments.uplink_mbps) options.uplink_rate = DataRate::from_mbps(*arguments.uplink_mbps);
   if (arguments.admin_address) {
-    const Result<SocketAddress> address = parse_listen_address(*arguments.admin_address, resolve_host);
+    const Result<SocketAddress> address = parse_listen_address(*arguments.admin_address, resolve_node_host);
     if (!address) return tl::unexpected(address.error().add_context("--admin-address"));
     node.admin_address = *address;
   }
@@ -59,7 +58,7 @@ Result<JoinOptions> parse_join_options(const RelayArguments& arguments) {
 }
 
 ExitStatus run_joined_edge(const RelayArguments& arguments) {
-  prepare_node_signals();
+  prepare_node_signals(kNodeStopTimeout);
   map_code_on_huge_pages();
   const Result<std::unique_ptr<JoinedEdge>> edge = parse_join_options(arguments).and_then(JoinedEdge::open);
   if (!edge) return report_setup_failure(edge.error());
@@ -71,10 +70,10 @@ ExitStatus run_joined_edge(const RelayArguments& arguments) {
 ExitStatus run_relay(const RelayArguments& arguments) {
   if (arguments.config_path.empty())
     return report_failure(ExitStatus::kBadUsage, {"--config FILE and --node NAME are required, or else --join FILE"});
-  prepare_node_signals();
+  prepare_node_signals(kNodeStopTimeout);
   map_code_on_huge_pages();
   Result<NodeSetup> setup = load_node_setup(arguments.config_path, arguments.node_name);
-  if (!setup) return report_failure(ExitStatus::kBadUsage, setup.error());
+  if (!setup) return report_setup_failure(setup.error());
   if (setup->node.role == Role::kArchive) {
     return report_failure(
         ExitStatus::kBadUsage,

@@ -7,16 +7,19 @@ namespace feedrelay {
 
 MembershipService::MembershipService(const Credentials& credentials, const std::shared_ptr<const NetworkConfig>& config,
                                      Relay& relay, Executor& workers, TelemetryService& telemetry,
-                                     EventLoop& control_loop,
+                                     EventLoop& control_loop, std::filesystem::path enrollment_path,
                                      std::function<void(const std::vector<NodeConfig>& edges)> on_edges_changed)
     : node_name_(credentials.get_identity().name),
+      enrollment_file_(std::move(enrollment_path)),
       registry_(create_host_environment(credentials), {[&relay, &workers](PeerId peer, Buffer message) {
                                                          workers.post(
                                                              0, [&relay, peer, message = std::move(message)](Instant) {
                                                                relay.send_to_client(peer, message);
                                                              });
                                                        },
-                                                       make_node_sender(relay, workers), std::move(on_edges_changed)}),
+                                                       make_node_sender(relay, workers), std::move(on_edges_changed),
+                                                       std::bind_front(&EnrollmentFile::add_edge, &enrollment_file_),
+                                                       std::bind_front(&EnrollmentFile::has_edge, &enrollment_file_)}),
       poller_(control_loop, [this](Instant now) { return registry_.poll(now); }) {
   set_config(config);
   relay.set_enrollment_handler([this, &control_loop](PeerId peer, const Identity& identity, Bytes message) {

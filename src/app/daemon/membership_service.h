@@ -1,6 +1,7 @@
 // Connects an EdgeRegistry to a running gateway.
 #pragma once
 
+#include "app/daemon/enrollment_file.h"
 #include "app/daemon/telemetry_service.h"
 #include "control/membership/edge_registry.h"
 
@@ -12,6 +13,7 @@ class MembershipService {
  public:
   MembershipService(const Credentials& credentials, const std::shared_ptr<const NetworkConfig>& config, Relay& relay,
                     Executor& workers, TelemetryService& telemetry, EventLoop& control_loop,
+                    std::filesystem::path enrollment_path,
                     std::function<void(const std::vector<NodeConfig>& edges)> on_edges_changed);
 
   // `config` has no joined edges.
@@ -19,6 +21,7 @@ class MembershipService {
 
  private:
   std::string node_name_;
+  EnrollmentFile enrollment_file_;
   EdgeRegistry registry_;
   Poller poller_;
 };

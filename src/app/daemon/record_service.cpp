@@ -97,6 +97,12 @@ void RecordService::set_config(std::shared_ptr<const NetworkConfig> config) {
   keeper_.set_config(config_);
 }
 
+void RecordService::cancel_waits() {
+  const std::lock_guard lock(mutex_);
+  are_waits_cancelled_ = true;
+  coverage_wakeup_.notify_all();
+}
+
 void RecordService::receive_message(const std::string& peer, Bytes message) {
   if (auto envelope = decode_message<ArchiveEnvelope>(message)) return route_envelope(peer, std::move(*envelope));
   const std::lock_guard lock(mutex_);
@@ -157,7 +163,10 @@ void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<s
   if (has_no_growing_span()) return;
   keeper_.request_split(query.to, read_wall_clock());
   const Instant deadline = read_monotonic_clock() + kSplitTimeout;
-  while (read_monotonic_clock() < deadline && !has_no_growing_span()) coverage_wakeup_.wait_for(lock, kPollInterval);
+  while (read_monotonic_clock() < deadline && !has_no_growing_span()) {
+    if (are_waits_cancelled_) return;
+    coverage_wakeup_.wait_for(lock, kPollInterval);
+  }
   coverage_wakeup_.wait_for(lock, kSpanAgreementTime, [] { return false; });
 }
 
@@ -169,7 +178,7 @@ void RecordService::wait_for_records(const RecordQuery& query) {
   if (awaits_records(query, read_wall_clock()))
     keeper_.request_checkpoint(std::max(query.to, read_wall_clock() - kMaxActivityAge), read_wall_clock());
   const Instant deadline = read_monotonic_clock() + CheckpointPublisher::kMaxRequestAge;
-  while (read_monotonic_clock() < deadline && awaits_records(query, read_wall_clock()))
+  while (!are_waits_cancelled_ && read_monotonic_clock() < deadline && awaits_records(query, read_wall_clock()))
     coverage_wakeup_.wait_for(lock, kPollInterval);
   if (query.needs_final_totals && !is_serving_backup_) wait_for_splits(query, lock);
 }

@@ -31,6 +31,8 @@ class RecordService {
              const std::filesystem::path& spool_directory, const Credentials& credentials);
   void set_config(std::shared_ptr<const NetworkConfig> config);
   void receive_message(const std::string& peer, Bytes message);
+  // From now on, a query returns the records that have arrived, with their coverage, and waits for no others.
+  void cancel_waits();
 
   DeliveryView create_view();
   // Adds a gateway's counts of subscriptions, and an archive's failure to write or its lack of past days.
@@ -67,6 +69,7 @@ class RecordService {
   std::string pending_source_;
   std::string first_pending_name_;  // Of the files that are still to be copied.
   bool is_serving_backup_ = false;
+  bool are_waits_cancelled_ = false;
   WallTime start_time_;
   WallTime resume_time_ =
       start_time_;  // Of the start, or the end of the last outage. A later period needs no other archive's files.

@@ -5,11 +5,15 @@
 
 #include <set>
 
+#include "app/daemon/confirmation_sources.h"
+#include "core/security/revocation_list.h"
 #include "core/wire/packet_memory.h"
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/revocation_file.h"
+#include "operations/admin/text_file.h"
 #include "platform/host_environment.h"
+#include "platform/host_resolver.h"
 #include "platform/packet_splicer.h"
 #include "platform/signal_watcher.h"
 #include "roles/relay/shard_map.h"
@@ -17,7 +21,6 @@
 namespace feedrelay {
 namespace {
 
-constexpr Duration kDrainTimeout = 5s;
 // An SRT caller moves only when it is disconnected. The rest of kDrainTimeout is for its final delivery report.
 constexpr Duration kSrtDrainTimeout = 4s;
 // An edge forwards delivery reports within 200 ms.
@@ -49,10 +52,21 @@ DataRate estimate_held_bitrate(const NetworkConfig& config, const NodeConfig& no
   return node.role == Role::kEdge ? std::min(bitrate, node.uplink_rate * kEdgeFeedShare) : bitrate;
 }
 
+void set_confirmation_sources(const NodeSetup& setup) {
+  setup.credentials.get_revocations().get_confirmation().set_sources(
+      list_confirmation_sources(*setup.config, setup.node));
+}
+
 }  // namespace
 
+Result<std::vector<SocketAddress>> resolve_node_host(const std::string& host) {
+  return resolve_host(host).map_error([](const Error& error) { return Error{error.message, true}; });
+}
+
 Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name) {
-  Result<NetworkConfig> loaded = load_network_config(config_path);
+  Result<NetworkConfig> loaded = read_text_file(config_path).and_then([&](const std::string& text) {
+    return parse_network_config(text, config_path, resolve_node_host);
+  });
   if (!loaded) return tl::unexpected(loaded.error());
   auto config = std::make_shared<const NetworkConfig>(std::move(*loaded));
   // The parsed file of a large network takes several times the memory of an idle node.
@@ -68,6 +82,7 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 }
 
 Result<std::unique_ptr<RelayHost>> RelayHost::open(NodeSetup setup) {
+  set_confirmation_sources(setup);
   const NodeConfig& node = setup.node;
   if (node.role == Role::kEdge && can_splice_packets()) prevent_packet_page_reuse();
   const size_t worker_count =
@@ -112,6 +127,7 @@ RelayHost::RelayHost(NodeSetup setup, std::unique_ptr<WorkerPool> workers, std::
   if (setup_.node.role != Role::kGateway) return;
   catalog_.emplace(setup_.credentials, relay_, *workers_, control_loop_, telemetry_);
   membership_.emplace(setup_.credentials, setup_.config, relay_, *workers_, telemetry_, control_loop_,
+                      get_state_path(get_node_key_path(setup_.config_path, setup_.node.name), ".joined"),
                       std::bind_front(&RelayHost::set_joined_edges, this));
 }
 
@@ -147,6 +163,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
   spdlog::info("{} {} is running on {} with {} worker(s)", get_role_name(setup_.node.role), setup_.node.name,
                setup_.node.get_listen_addresses()[0].to_string(), nodes.size());
   control_loop_.run();
+  telemetry_.get_records().cancel_waits();
   if (srt_) srt_->close_sessions();
   workers_->stop();
   spdlog::info("stopped");
@@ -214,6 +231,7 @@ void RelayHost::apply_config(const Result<std::shared_ptr<const NetworkConfig>>&
     return;
   }
   setup_.config = *config;
+  set_confirmation_sources(setup_);
   is_draining_by_config_ = setup_.config->find_node(setup_.node.name)->is_draining;
   memory_reserver_.set_max_load(estimate_held_bitrate(*setup_.config, setup_.node), setup_.config->delay);
   if (membership_) membership_->set_config(setup_.config);

@@ -16,10 +16,14 @@
 #include "operations/monitoring/admin_server.h"
 #include "operations/monitoring/node_monitor.h"
 #include "platform/memory_reserver.h"
+#include "platform/stop_deadline.h"
 #include "platform/worker_pool.h"
 #include "roles/relay/relay.h"
 
 namespace feedrelay {
+
+inline constexpr Duration kDrainTimeout = 5s;
+inline constexpr StopTimeout kNodeStopTimeout{kDrainTimeout + kExitTimeout};
 
 struct NodeSetup {
   std::filesystem::path config_path;  // Empty for a joined edge.
@@ -32,7 +36,10 @@ struct NodeSetup {
   bool uses_on_demand_memory = false;
 };
 
-// Reads the configuration and the node's key. Every failure is a configuration error.
+// As resolve_host, but every failure is transient: another node's name is also missing while its host is replaced, or
+// before this host's network is up.
+Result<std::vector<SocketAddress>> resolve_node_host(const std::string& host);
+// Reads the configuration and the node's key.
 Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name);
 
 // What an archive adds to its relay. Each may be empty.

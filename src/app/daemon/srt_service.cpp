@@ -9,8 +9,11 @@ namespace feedrelay {
 Result<std::unique_ptr<SrtService>> SrtService::open(const NodeConfig& node,
                                                      const std::shared_ptr<const NetworkConfig>& config,
                                                      const Credentials& credentials, WorkerPool& workers) {
-  Result<std::vector<UdpSocket>> sockets =
-      UdpSocket::open_group(node.get_srt_listen_address(), workers.get_size(), {.steers_by_address = true});
+  const SocketAddress address = node.get_srt_listen_address();
+  // The edge has started although the address of one path may be absent.
+  const bool is_on_path = std::ranges::count(node.get_listen_addresses(), address.ip, &SocketAddress::ip) > 0;
+  Result<std::vector<UdpSocket>> sockets = UdpSocket::open_group(
+      address, workers.get_size(), {.steers_by_address = true, .allows_absent_address = is_on_path});
   if (!sockets) return tl::unexpected(sockets.error().add_context("srt_address"));
   std::unique_ptr<SrtService> service(new SrtService(credentials, workers));
   for (UdpSocket& socket : *sockets) {

@@ -19,7 +19,8 @@ std::string describe_errno(int error) { return std::generic_category().message(e
 tl::unexpected<Error> make_system_error(std::string_view context) {
   const int error = errno;
   const bool is_transient = error == ENOSPC || error == EDQUOT || error == EROFS || error == EIO || error == EUCLEAN ||
-                            error == EADDRNOTAVAIL || error == ENODEV || error == ENETUNREACH;
+                            error == EADDRNOTAVAIL || error == ENODEV || error == ENETUNREACH || error == EMFILE ||
+                            error == ENFILE || error == ENOMEM || error == ENOBUFS;
   return tl::unexpected(Error{fmt::format("{}: {}", context, describe_errno(error)), is_transient});
 }
 

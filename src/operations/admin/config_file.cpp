@@ -202,8 +202,14 @@ std::string format_node(const NodeConfig& node) {
 
 Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name, const HostResolver& resolver) {
   return TomlDocument::parse(text, std::move(file_name)).and_then([&](const TomlDocument& document) {
-    NetworkConfig config = NetworkReader(resolver).read(document.get_root());
-    return document.finish().map([&] { return std::move(config); });
+    bool is_transient = false;
+    const HostResolver observed_resolver = [&](const std::string& host) {
+      return resolver(host).or_else([&](const Error& error) { is_transient |= error.is_transient; });
+    };
+    NetworkConfig config = NetworkReader(resolver ? observed_resolver : resolver).read(document.get_root());
+    return document.finish().map([&] { return std::move(config); }).map_error([&](const Error& error) {
+      return Error{error.message, is_transient};
+    });
   });
 }
 
