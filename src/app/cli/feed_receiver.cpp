@@ -6,6 +6,7 @@
 
 #include "media/common/write_deadline.h"
 #include "platform/real_time_priority.h"
+#include "platform/system_call.h"
 #include "platform/time_slice.h"
 #include "platform/worker_pool.h"
 #include "transport/link/timing.h"
@@ -26,18 +27,27 @@ LoopPool::Options create_release_pool_options() {
           }};
 }
 
+Result<FeedResources> FeedResources::open(const std::vector<std::string>& interfaces) {
+  return catch_system_error([&] {
+    return ClientNetwork::open(interfaces).map([](std::unique_ptr<ClientNetwork> network) {
+      return FeedResources{std::move(network), std::make_unique<EventLoop>()};
+    });
+  });
+}
+
 FeedReceiver::FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
-                           std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor, LoopPool& pool)
+                           FeedResources resources, NodeMonitor& monitor, LoopPool& pool)
     : feed_(options.subscriber.feed),
       finishes_outputs_at_end_(options.finishes_outputs_at_end),
       on_change_(std::move(options.on_change)),
       events_(events.add_field("feed", feed_)),
-      network_(std::move(network)),
+      resources_(std::move(resources)),
       monitor_(monitor),
       pool_(pool),
-      subscriber_(network_->create_environment(credentials), std::move(options.subscriber), *this),
+      subscriber_(resources_.network->create_environment(credentials), std::move(options.subscriber), *this),
       sampler_(loop_, [this](Instant now) { return create_sample(now); }) {
-  monitor_.add_worker(loop_, network_->get_udp_network(), [this](Instant now) { return subscriber_.get_status(now); });
+  monitor_.add_worker(loop_, resources_.network->get_udp_network(),
+                      [this](Instant now) { return subscriber_.get_status(now); });
 }
 
 FeedReceiver::~FeedReceiver() {
@@ -84,12 +94,15 @@ void FeedReceiver::change_entries(const std::function<void()>& change) {
   loss_counter_.begin_episode(losses, list_output_losses());
 }
 
-void FeedReceiver::start() {
-  if (first_thread_.joinable() || is_stop_requested_) return;
-  hosted_subscriber_.emplace(loop_, network_->get_udp_network(), subscriber_);
-  // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
-  delivery_poller_.emplace(loop_, [this](Instant now) { return poll_outputs(now); });
-  first_thread_ = std::thread([this] { wait_for_acceptance(); });
+Result<> FeedReceiver::start() {
+  if (first_thread_.joinable() || is_stop_requested_) return {};
+  return catch_system_error([this]() -> Result<> {
+    hosted_subscriber_.emplace(loop_, resources_.network->get_udp_network(), subscriber_);
+    // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
+    delivery_poller_.emplace(loop_, [this](Instant now) { return poll_outputs(now); });
+    first_thread_ = std::thread([this] { wait_for_acceptance(); });
+    return {};
+  });
 }
 
 void FeedReceiver::apply_profile(const ProfileUpdate& update) {
@@ -177,6 +190,8 @@ FeedSample FeedReceiver::create_sample(Instant now) {
   for (const Entry& entry : entries_)
     sample.destinations[entry.id] = {entry.destination->get_counters(), now - entry.unread_time < kGapMemory};
   sample.interim_report = subscriber_.create_interim_report();
+  sample.suspension_reason = suspension_reason_;
+  sample.delay = subscriber_.get_feed().get_parameters().delay;
   if (const uint64_t count = count_missed_packets(); std::exchange(missed_count_, count) != count) gap_time_ = now;
   if (verdict_.decision != Decision::kAccepted)
     sample.problems.push_back("the subscription is not accepted: " + verdict_.reason);

@@ -27,6 +27,8 @@ struct FeedSample {
   std::map<uint64_t, DestinationSample> destinations;  // By ID.
   std::vector<std::string> problems;
   std::optional<UnsentReport> interim_report;
+  std::string suspension_reason;
+  Duration delay{};
 
   DestinationSample find_destination(uint64_t id) const {
     return destinations.contains(id) ? destinations.at(id) : DestinationSample{};
@@ -35,6 +37,14 @@ struct FeedSample {
 
 // The threads that release the packets of a site's feeds.
 LoopPool::Options create_release_pool_options();
+
+// All descriptors of a FeedReceiver.
+struct FeedResources {
+  std::unique_ptr<ClientNetwork> network;
+  std::unique_ptr<EventLoop> loop;
+
+  static Result<FeedResources> open(const std::vector<std::string>& interfaces);
+};
 
 // "The feed's thread" is the one that runs its event loop. From the acceptance to the end, that is one of a pool's.
 // Before and after, the feed has a thread of its own, for its first handshakes and for outputs that block as they
@@ -49,8 +59,8 @@ class FeedReceiver final : private SubscriberListener {
   };
 
   // `monitor` has the feed's state for as long as the receiver exists.
-  FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events,
-               std::unique_ptr<ClientNetwork> network, NodeMonitor& monitor, LoopPool& pool);
+  FeedReceiver(Options options, const Credentials& credentials, const EventWriter& events, FeedResources resources,
+               NodeMonitor& monitor, LoopPool& pool);
   ~FeedReceiver() override;
 
   // Runs `task` while the feed's thread does nothing else, and returns afterwards. `task` must not block.
@@ -59,8 +69,8 @@ class FeedReceiver final : private SubscriberListener {
   void add_destination(Destination& destination, uint64_t id);
   void remove_destination(Destination& destination);
 
-  // Does nothing the second time.
-  void start();
+  // Does nothing after a success.
+  Result<> start();
   // A feed that has ended ignores both.
   void apply_profile(const ProfileUpdate& update);
   void set_rank(size_t rank);
@@ -127,10 +137,10 @@ class FeedReceiver final : private SubscriberListener {
   const std::function<void()> on_change_;
   uint32_t host_id_ = static_cast<uint32_t>(read_monotonic_clock_id());
   EventWriter events_;
-  std::unique_ptr<ClientNetwork> network_;
+  const FeedResources resources_;
   NodeMonitor& monitor_;
   LoopPool& pool_;
-  EventLoop loop_;
+  EventLoop& loop_ = *resources_.loop;
   std::vector<Entry> entries_;
   OutputLossCounter loss_counter_;
   mutable std::mutex verdict_mutex_;  // Guards writes to verdict_, and reads on other threads.

@@ -27,12 +27,13 @@ unsigned get_status_code(Failure failure) {
 }
 
 nlohmann::json describe_output(const OutputState& output) {
-  const char* state = output.has_failed ? "failed" : output.current_feed != output.feed ? "switching" : "active";
-  return {{"name", output.name},
-          {"feed", output.feed},
-          {"url", output.url},
-          {"state", state},
-          {"current_feed", output.current_feed}};
+  nlohmann::json description = {{"name", output.name},
+                                {"feed", output.feed},
+                                {"url", output.url},
+                                {"state", output.state},
+                                {"current_feed", output.current_feed}};
+  if (!output.reason.empty()) description["reason"] = output.reason;
+  return description;
 }
 
 ControlResponse describe_outputs(const Site& site) {

@@ -29,7 +29,7 @@ std::string read_output_name(const TomlValue& value) {
 
 }  // namespace
 
-Result<OutputList> parse_output_list(std::string_view text, const std::string& file_name) {
+Result<OutputList> parse_output_list(std::string_view text, const std::string& file_name, bool requires_key) {
   const Result<TomlDocument> document = TomlDocument::parse(text, file_name);
   if (!document) return tl::unexpected(document.error());
   OutputList outputs;
@@ -48,7 +48,11 @@ Result<OutputList> parse_output_list(std::string_view text, const std::string& f
     if (url.scheme != Scheme::kFile && !network_urls.insert(output.url).second)
       table["url"].reject(fmt::format("another output has the URL {}", url.to_string()));
   }
-  return document->finish().map([&] { return std::move(outputs); });
+  if (const Result<> valid = document->finish(); !valid) return tl::unexpected(valid.error());
+  if (requires_key && !document->get_root()["outputs"])
+    return make_error("{}:1: the file is empty or has only comments; to remove all outputs, write: outputs = []",
+                      file_name);
+  return outputs;
 }
 
 std::string format_output_list(const OutputList& outputs) {

@@ -17,8 +17,9 @@ struct OutputSpec {
 
 using OutputList = std::vector<OutputSpec>;
 
-// Checks all that needs no open output. An error begins with `file_name` and the line.
-Result<OutputList> parse_output_list(std::string_view text, const std::string& file_name);
+// Checks all that needs no open output. An error begins with `file_name` and the line. With `requires_key`, a text
+// without the key `outputs` is an error, and not an empty list.
+Result<OutputList> parse_output_list(std::string_view text, const std::string& file_name, bool requires_key);
 std::string format_output_list(const OutputList& outputs);
 
 }  // namespace feedrelay

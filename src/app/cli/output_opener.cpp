@@ -1,9 +1,12 @@
 #include "app/cli/output_opener.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "app/cli/option_checks.h"
 #include "media/endpoints/factory.h"
+#include "platform/system_call.h"
 
 namespace feedrelay {
 namespace {
@@ -25,7 +28,7 @@ void reuse_outputs(std::vector<OpenOutput>& outputs, std::vector<OpenOutput>& ru
   for (const bool needs_same_name : {true, false}) {
     for (OpenOutput& output : outputs) {
       const auto match = std::ranges::find_if(running, [&](const OpenOutput& other) {
-        return !output.output && (!needs_same_name || other.spec.name == output.spec.name) &&
+        return !output.output && !other.has_failed && (!needs_same_name || other.spec.name == output.spec.name) &&
                (other.spec.url == output.spec.url || is_same_file(other.url, output.url));
       });
       if (match == running.end()) continue;
@@ -55,6 +58,14 @@ Result<std::vector<OpenOutput>> OutputOpener::open_outputs(const OutputList& spe
       result = check_distinct_outputs(outputs[other].url, output.url);
     if (result && !output.output) result = open_output(output, running, existing_files, created_paths);
     if (result) continue;
+    const auto failed = std::ranges::find_if(
+        running, [&](const OpenOutput& other) { return other.has_failed && other.spec.url == output.spec.url; });
+    if (!output.output && failed != running.end()) {
+      spdlog::error("output {} stays failed: {}", quote_text(output.spec.name), result.error().message);
+      output = {output.spec, output.url, failed->output, true};
+      running.erase(failed);
+      continue;
+    }
     for (std::error_code error; const std::filesystem::path& path : created_paths) remove(path, error);
     return tl::unexpected(result.error().add_context(output.spec.location));
   }
@@ -75,8 +86,8 @@ Result<> OutputOpener::open_output(OpenOutput& output, std::span<const OpenOutpu
       file_size(path, error) > 0)
     return make_error("the file {} exists, and an HTTP request does not overwrite it", quote_text(output.url.path));
   const bool is_created = !path.empty() && !exists(symlink_status(path, error));
-  Result<std::unique_ptr<Output>> opened =
-      open_feed_output(output.url, output.spec.feed, options_.appends_to_files || is_continued);
+  Result<std::unique_ptr<Output>> opened = catch_system_error(
+      [&] { return open_feed_output(output.url, output.spec.feed, options_.appends_to_files || is_continued); });
   if (opened) {
     if (is_created) created_paths.push_back(path);
     output.output = std::move(*opened);

@@ -14,6 +14,7 @@ struct OpenOutput {
   OutputSpec spec;
   Url url;
   std::shared_ptr<Output> output;
+  bool has_failed = false;
 };
 
 // Whether a new output may be a regular file that has contents.
@@ -31,7 +32,8 @@ class OutputOpener {
   explicit OutputOpener(Options options) : options_(std::move(options)) {}
 
   // An output of `running` is reused if it has the same URL or is the same file, whatever its name. A file that an
-  // earlier call has opened is continued. After a failure, no file is created or changed.
+  // earlier call has opened is continued. One that has failed is opened again, or else stays as it is. After a failure,
+  // no file is created or changed.
   Result<std::vector<OpenOutput>> open_outputs(const OutputList& specs, std::vector<OpenOutput> running,
                                                ExistingFiles existing_files);
 

@@ -1,24 +1,29 @@
 #include "app/cli/site_controller.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "operations/admin/text_file.h"
 
 namespace feedrelay {
+namespace {
+
+// The outputs of the same reload wait this long for a gateway's answer about a new certificate.
+constexpr Duration kFirstQueryTimeout = 3s;
+constexpr Duration kQueryTimeout = 30s;
+constexpr Duration kQueryInterval = 1s;
+
+}  // namespace
 
 SiteController::SiteController(const ClientSetup& setup, const OutputOpener::Options& options, Site& site)
     : list_path_(options.list_path),
       site_(site),
       events_(setup.events),
       opener_(options),
-      reloader_(options.profile_path, setup.profile, setup.credentials) {}
+      reloader_(options.profile_path, setup.profile, setup.credentials, setup.interfaces) {}
 
 Result<> SiteController::start_outputs(const OutputList& outputs) {
   const std::lock_guard lock(mutex_);
-  return opener_.open_outputs(outputs, {}, ExistingFiles::kAllow).map([&](std::vector<OpenOutput> opened) {
-    site_.set_outputs(std::move(opened));
-  });
+  return open_outputs(outputs, ExistingFiles::kAllow).map([&](Change change) { commit_change(std::move(change)); });
 }
 
 Result<> SiteController::start_output_file() {
@@ -28,13 +33,47 @@ Result<> SiteController::start_output_file() {
       .map([&](Change change) { commit_change(std::move(change)); });
 }
 
+void SiteController::request_reload() {
+  const std::lock_guard lock(request_mutex_);
+  ++request_count_;
+  request_condition_.notify_one();
+}
+
+void SiteController::run_reloads(const std::stop_token& stop) {
+  const auto has_request = [this] { return request_count_ > 0; };
+  while (true) {
+    std::unique_lock request_lock(request_mutex_);
+    const bool is_requested = reloader_.has_candidate()
+                                  ? request_condition_.wait_for(request_lock, stop, kQueryInterval, has_request)
+                                  : request_condition_.wait(request_lock, stop, has_request);
+    if (stop.stop_requested()) return;
+    if (is_requested) --request_count_;
+    request_lock.unlock();
+    if (is_requested) {
+      reload_files(stop);
+      continue;
+    }
+    reloader_.query_gateways(kQueryTimeout, stop);
+    const std::lock_guard lock(mutex_);
+    if (!stop.stop_requested() && review_profile(nullptr)) site_.retry_refused_feeds();
+  }
+}
+
 // The new outputs may need the new certificate, and that one need not cover the feeds that they drop.
-void SiteController::reload_files() {
+void SiteController::reload_files(const std::stop_token& stop) {
+  if (const Result<> loaded = reloader_.load_candidate(); !loaded) reject_profile(loaded.error());
+  reloader_.query_gateways(kFirstQueryTimeout, stop);
   const std::lock_guard lock(mutex_);
-  if (list_path_.empty()) return reload_profile(nullptr);
+  if (stop.stop_requested()) return;
+  const auto apply_profile = [this](const OutputList* new_outputs) {
+    if (reloader_.has_candidate()) review_profile(new_outputs);
+    if (reloader_.has_candidate())
+      spdlog::warn("the previous certificate stays in use until the network accepts the new one");
+  };
+  if (list_path_.empty()) return apply_profile(nullptr);
   Result<Change> change = read_output_file().and_then(
       [&](std::string text) { return prepare_change(std::move(text), ExistingFiles::kAllow); });
-  reload_profile(change ? &change->specs : nullptr);
+  apply_profile(change ? &change->specs : nullptr);
   report_reload(std::move(change).map([&](Change prepared) { commit_change(std::move(prepared)); }));
 }
 
@@ -67,7 +106,7 @@ tl::expected<SiteController::Change, SiteController::Rejection> SiteController::
   return std::move(*change);
 }
 
-// Opening a named pipe would block the thread that handles the stop signals.
+// Opening a named pipe would block all later changes.
 Result<std::string> SiteController::read_output_file() const {
   if (std::error_code error; !std::filesystem::is_regular_file(list_path_, error))
     return make_error("{} does not exist or is not a regular file", list_path_);
@@ -76,19 +115,25 @@ Result<std::string> SiteController::read_output_file() const {
 
 Result<SiteController::Change> SiteController::prepare_change(std::string text, ExistingFiles existing_files) {
   // A failed export, or an editor that is still writing, must not take the site off the air.
-  if (absl::StripAsciiWhitespace(text).empty() && !specs_.empty())
-    return make_error("{}:1: the file is empty; to remove all outputs, write: outputs = []", list_path_);
-  Result<OutputList> specs = parse_output_list(text, list_path_);
+  Result<OutputList> specs = parse_output_list(text, list_path_, !specs_.empty());
   if (!specs) return tl::unexpected(specs.error());
-  Result<std::vector<OpenOutput>> outputs = opener_.open_outputs(*specs, site_.list_reusable_outputs(), existing_files);
+  Result<Change> change = open_outputs(std::move(*specs), existing_files);
+  if (change) change->text = std::move(text);
+  return change;
+}
+
+Result<SiteController::Change> SiteController::open_outputs(OutputList specs, ExistingFiles existing_files) {
+  Result<std::vector<FeedResources>> resources = site_.reserve_feed_resources(specs);
+  if (!resources) return tl::unexpected(resources.error());
+  Result<std::vector<OpenOutput>> outputs = opener_.open_outputs(specs, site_.list_open_outputs(), existing_files);
   if (!outputs) return tl::unexpected(outputs.error());
-  return Change{std::move(text), std::move(*specs), std::move(*outputs)};
+  return Change{{}, std::move(specs), std::move(*outputs), std::move(*resources)};
 }
 
 void SiteController::commit_change(Change change) {
   text_ = std::move(change.text);
   specs_ = std::move(change.specs);
-  site_.set_outputs(std::move(change.outputs));
+  site_.set_outputs(std::move(change.outputs), std::move(change.resources));
 }
 
 void SiteController::report_reload(const Result<>& result) {
@@ -100,21 +145,26 @@ void SiteController::report_reload(const Result<>& result) {
   events_.write_event("outputs_reloaded", {{"output_count", specs_.size()}});
 }
 
-void SiteController::reload_profile(const OutputList* new_outputs) {
-  std::vector<std::string> feeds = site_.list_running_feeds();
+bool SiteController::review_profile(const OutputList* new_outputs) {
+  std::vector<RunningFeed> feeds = site_.list_running_feeds();
   if (new_outputs != nullptr) {
-    std::erase_if(
-        feeds, [&](const std::string& feed) { return std::ranges::count(*new_outputs, feed, &OutputSpec::feed) == 0; });
+    std::erase_if(feeds, [&](const RunningFeed& feed) {
+      return std::ranges::count(*new_outputs, feed.name, &OutputSpec::feed) == 0;
+    });
   }
-  const Result<ProfileUpdate> update = reloader_.reload_profile(feeds, read_wall_clock());
-  if (!update) {
-    spdlog::error("the profile is rejected, and the previous one stays in use: {}", update.error().message);
-    return events_.write_event("profile_rejected", {{"reason", update.error().message}});
-  }
-  site_.apply_profile(*update);
+  const Result<std::optional<ProfileUpdate>> update = reloader_.review_candidate(feeds, read_wall_clock());
+  if (!update) reject_profile(update.error());
+  if (!update || !*update) return false;
+  site_.apply_profile(**update);
   const std::string serial = reloader_.get_identity().serial;
-  spdlog::info("reloaded the profile; the certificate {} {}", update->credentials ? "is now" : "stays", serial);
+  spdlog::info("reloaded the profile; the certificate {} {}", (*update)->credentials ? "is now" : "stays", serial);
   events_.write_event("profile_reloaded", {{"serial", serial}});
+  return true;
+}
+
+void SiteController::reject_profile(const Error& error) {
+  spdlog::error("the profile is rejected, and the previous one stays in use: {}", error.message);
+  events_.write_event("profile_rejected", {{"reason", error.message}});
 }
 
 }  // namespace feedrelay

@@ -1,6 +1,9 @@
 // Applies changes of the profile and of the --outputs file to a running site, each whole or not at all.
 #pragma once
 
+#include <condition_variable>
+#include <thread>
+
 #include "app/cli/site.h"
 
 namespace feedrelay {
@@ -14,8 +17,10 @@ class SiteController {
   // One of these two starts the site.
   Result<> start_outputs(const OutputList& outputs);
   Result<> start_output_file();
-  // For SIGHUP. Reports the results as events.
-  void reload_files();
+  // For SIGHUP. The reload waits for disks and gateways, so it has a thread of its own. Its results are events.
+  void request_reload();
+  // Cancels the reloads that have not been applied yet.
+  void stop_reloading() { reload_thread_.request_stop(); }
 
   enum class Failure : uint8_t { kInvalid, kNotFound, kConflict, kNotStored };
   struct Rejection {
@@ -33,14 +38,20 @@ class SiteController {
     std::string text;
     OutputList specs;
     std::vector<OpenOutput> outputs;
+    std::vector<FeedResources> resources;
   };
 
+  void run_reloads(const std::stop_token& stop);
+  void reload_files(const std::stop_token& stop);
+  Result<Change> open_outputs(OutputList specs, ExistingFiles existing_files);
   Result<std::string> read_output_file() const;
   Result<Change> prepare_change(std::string text, ExistingFiles existing_files);
   tl::expected<Change, Rejection> prepare_edit(const Edit& edit);
   void commit_change(Change change);
   void report_reload(const Result<>& result);
-  void reload_profile(const OutputList* new_outputs);
+  // Returns true if the candidate is in use now.
+  bool review_profile(const OutputList* new_outputs);
+  void reject_profile(const Error& error);
 
   const std::string list_path_;
   Site& site_;
@@ -51,6 +62,10 @@ class SiteController {
   // As last applied.
   std::string text_;
   OutputList specs_;
+  std::mutex request_mutex_;  // Guards request_count_.
+  std::condition_variable_any request_condition_;
+  size_t request_count_ = 0;
+  std::jthread reload_thread_{[this](const std::stop_token& stop) { run_reloads(stop); }};
 };
 
 }  // namespace feedrelay

@@ -1,0 +1,14 @@
+# A revoked site did not exit, and showed dead outputs as active
+
+**Found by** a model-run tester. One of its feeds had been refused earlier.
+
+**Cause.** `Site::has_ended` needed a certificate reason from every feed, and an ended feed keeps its reason. `GET
+/outputs` ignored the verdict.
+
+**Fix.** One such reason suffices once all feeds have ended. An output's `state` can be `refused`, `queued` or
+`suspended`, with a `reason`.
+
+**Test.** `test_a_refused_output_is_shown_as_such_and_a_revocation_still_ends_the_site`.
+
+**Cost.** Three more values of `state`. A site whose feeds were all refused has no connection, and learns of a
+revocation at its next reload.
