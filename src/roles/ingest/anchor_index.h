@@ -7,7 +7,7 @@
 
 namespace feedrelay {
 
-// Keeps the last kMaxInputLag of the list. All times are local.
+// Keeps the last kInputComparisonWindow of the list. All times are local.
 class AnchorIndex {
  public:
   // `list` has arrived at `now`. It may repeat entries.
@@ -16,14 +16,27 @@ class AnchorIndex {
   uint64_t get_end_index() const { return end_index_; }
   // `probes` have arrived at `now`. Without `may_match`, the input cannot be told from a repetition of the stream.
   ProbeResult search_probes(Instant now, const DigestList& probes, bool may_match) const;
+  // The newest probe that is any anchor, also one whose retraction may be missing. A standby confirms each match.
+  std::optional<ProbeMatch> find_standby_match(Instant now, const DigestList& probes) const;
+  // True if the anchors after `time` have no interval that a dropout of the publisher's input would leave.
+  bool is_continuous_since(Instant time) const;
+  std::optional<Instant> get_newest_time() const {
+    return anchors_.empty() ? std::nullopt : std::optional(anchors_.back().time);
+  }
 
  private:
   struct Anchor {
     uint64_t hash = 0;
     Instant time;
+    uint64_t index = 0;  // In the list.
   };
 
+  // Among the anchors from `begin` on, with a lag of less than `max_lag` in either direction.
+  std::optional<ProbeMatch> find_match(Instant now, const DigestList& probes,
+                                       const std::deque<Anchor>::const_iterator& begin, Duration max_lag) const;
+
   std::deque<Anchor> anchors_;
+  uint64_t contiguous_index_ = 0;  // No entry of the list is missing from here on.
   uint64_t end_index_ = 0;
 };
 

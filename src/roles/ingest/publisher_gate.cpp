@@ -123,6 +123,16 @@ class PublisherGate::Session final : public ConnectionHandler {
     if (predecessor_end) reply.predecessor_age = now - *predecessor_end;
   }
 
+  void handle_standby_request(Instant now, PublishReply& reply) {
+    const SuccessionLog& succession = gate_.views_.get_succession(request.feed);
+    if (request.probes && request.is_standby) {
+      reply.probe_result = succession.search_standby_probes(now, request, *request.probes);
+      // The view of a publisher expires before a much later copy has reached its last packet.
+      if (reply.probe_result->match && !reply.view.active) reply.view.active = *succession.find_predecessor(request);
+    }
+    if (reply.view.active) reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
+  }
+
   void on_message(Instant now, size_t path_index, Bytes message) override {
     if (link && link->receive_message(now, path_index, message)) return;
     auto new_request = decode_message<PublishRequest>(message);
@@ -174,8 +184,8 @@ class PublisherGate::Session final : public ConnectionHandler {
     }
     if (link) {
       handle_accepted_request(now, *new_request, reply);
-    } else if (is_standby && reply.view.active) {
-      reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
+    } else if (is_standby) {
+      handle_standby_request(now, reply);
     }
     connection->send_message(path_index, encode_message(reply));
   }

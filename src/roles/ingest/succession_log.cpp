@@ -81,6 +81,27 @@ ProbeResult SuccessionLog::search_probes(Instant now, const PublishRequest& requ
   return anchors->index.search_probes(now, probes, !publisher->loop_period);
 }
 
+ProbeResult SuccessionLog::search_standby_probes(Instant now, const PublishRequest& request,
+                                                 const DigestList& probes) const {
+  ProbeResult result{probes.get_end_index()};
+  const ActivePublisher* const publisher = find_predecessor(request);
+  if (publisher == nullptr) return result;
+  const bool is_seamless = publisher->cut && publisher->cut->is_seamless;
+  bool is_continuous = true;
+  for (const PublisherAnchors& anchors : anchors_) {
+    const bool is_newest = anchors.publisher_id == publisher->term.publisher_id;
+    if (is_newest) result.anchor_time = anchors.index.get_newest_time();
+    is_continuous &= anchors.index.is_continuous_since(now - kMaxInputLag) &&
+                     (is_newest || is_seamless || anchors.index.get_newest_time() < now - kMaxInputLag);
+    // A replaced publisher's own anchors have the times of its own input.
+    if (publisher->loop_period || anchors.publisher_id == request.term.publisher_id) continue;
+    const std::optional<ProbeMatch> match = anchors.index.find_standby_match(now, probes);
+    if (match && (!result.match || match->index >= result.match->index)) result.match = match;
+  }
+  if (is_continuous && !publisher->loop_period) result.max_lag = kMaxInputLag;
+  return result;
+}
+
 // Terms cannot decide this, because ingests that restart give out lower ones.
 std::optional<FirstPacket> SuccessionLog::find_successor_start(Instant now, const PublishRequest& request) const {
   if (!request.confirmation_time || request.send_time - *request.confirmation_time <

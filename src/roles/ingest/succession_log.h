@@ -25,14 +25,16 @@ class SuccessionLog {
   uint64_t record_anchors(Instant now, const PublishRequest& request);
   // Among the anchors of the predecessor of `request`, which has arrived at `now` with `probes`.
   ProbeResult search_probes(Instant now, const PublishRequest& request, const DigestList& probes) const;
+  // The same for a standby, whose copy may be at a time that an earlier publisher has aired.
+  ProbeResult search_standby_probes(Instant now, const PublishRequest& request, const DigestList& probes) const;
+  // The other publisher than that of `request` that has aired last, or null.
+  const ActivePublisher* find_predecessor(const PublishRequest& request) const;
 
  private:
   struct PublisherAnchors {
     uint64_t publisher_id = 0;
     AnchorIndex index;
   };
-
-  const ActivePublisher* find_predecessor(const PublishRequest& request) const;
 
   std::vector<ActivePublisher> publishers_;  // One for each epoch with packets.
   std::vector<PublisherAnchors> anchors_;    // Of the last publishers, the oldest first.

@@ -51,7 +51,8 @@ struct ProbeResult {
   uint64_t end_index = 0;  // Of the probes that it answers.
   // When the predecessor received its newest anchor. Empty if the ingest has none.
   std::optional<Instant> anchor_time;
-  // Equal payloads with a greater lag may be the next pass of a loop, or a file that is published again.
+  // Equal payloads with a greater lag may be the next pass of a loop, or a file that is published again. For a
+  // standby it is zero if the feed may have skipped a part of the stream, in which a later copy matches nothing.
   Duration max_lag{};
   std::optional<ProbeMatch> match;  // The newest one.
 

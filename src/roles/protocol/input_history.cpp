@@ -92,7 +92,7 @@ std::optional<InputHistory::Iterator> InputHistory::find_payload(uint64_t hash, 
 
 std::optional<uint64_t> InputHistory::find_unique_index(uint64_t fingerprint) const {
   if (std::ranges::count(entries_, fingerprint, &Entry::fingerprint) != 1) return {};
-  return discarded_count_ + (std::ranges::find(entries_, fingerprint, &Entry::fingerprint) - begin());
+  return get_index(std::ranges::find(entries_, fingerprint, &Entry::fingerprint));
 }
 
 std::optional<Instant> InputHistory::find_last_arrival_time(uint64_t fingerprint) const {

@@ -15,6 +15,8 @@ namespace feedrelay {
 
 // Two copies of a stream whose arrival times differ by more than this, and than the delay, count as different streams.
 inline constexpr Duration kMaxInputLag = 30s;
+// For how long input, checkpoints and anchors are kept for a comparison, which takes the rest of this time.
+inline constexpr Duration kInputComparisonWindow = kMaxInputLag + 2s;
 
 struct PublisherInput {
   Instant arrival_time;
@@ -123,6 +125,8 @@ class InputHistory {
 
   Iterator begin() const { return entries_.begin(); }
   Iterator end() const { return entries_.end(); }
+  // Among all entries that were ever added.
+  uint64_t get_index(const Iterator& entry) const { return discarded_count_ + (entry - begin()); }
   // The first entry that arrived after `time`.
   Iterator find_after(Instant time) const;
   // The position after the entry that has `fingerprint`. Of several, the one that arrived nearest to `time`.
@@ -143,6 +147,12 @@ class InputHistory {
   std::deque<DiscardedEntry> discarded_entries_;
   std::deque<Entry> entries_;
   uint64_t discarded_count_ = 0;
+};
+
+// Consecutive entries of an InputHistory.
+struct InputRange {
+  InputHistory::Iterator begin;
+  InputHistory::Iterator end;
 };
 
 }  // namespace feedrelay

@@ -26,9 +26,10 @@ void AnchorSampler::add_payload(Instant arrival_time, uint64_t hash) {
   if (pending_.size() == kMaxPendingCount) sample_pending_payloads();
 }
 
-void AnchorSampler::clear_log() {
+void AnchorSampler::discard_log_until(Instant arrival_time) {
   sample_pending_payloads();
-  log_.discard_before(log_.get_end_index());
+  while (log_.get_size() > 0 && log_.find_entry(log_.get_first_index())->arrival_time <= arrival_time)
+    log_.discard_before(log_.get_first_index() + 1);
 }
 
 const DigestLog& AnchorSampler::get_log() {

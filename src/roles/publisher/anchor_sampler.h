@@ -22,8 +22,8 @@ class AnchorSampler {
 
   // `arrival_time` never decreases. `hash` is that of hash_payload.
   void add_payload(Instant arrival_time, uint64_t hash);
-  // The log starts with the next entry.
-  void clear_log();
+  // The log starts with the first entry after `arrival_time`.
+  void discard_log_until(Instant arrival_time);
 
   const DigestLog& get_log();
   // Empty unless the input is a loop.

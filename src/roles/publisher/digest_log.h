@@ -22,6 +22,7 @@ class DigestLog {
   }
 
   size_t get_size() const { return entries_.size(); }
+  bool contains(uint64_t hash) const { return std::ranges::find(entries_, hash, &Entry::hash) != entries_.end(); }
   uint64_t get_first_index() const { return first_index_; }
   uint64_t get_end_index() const { return first_index_ + entries_.size(); }
   // Null if the entry is not held.

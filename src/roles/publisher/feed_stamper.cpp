@@ -293,6 +293,7 @@ void FeedStamper::reset_checkpoints(Instant time, uint64_t fingerprint) {
 void FeedStamper::replace_epoch(Instant now, std::optional<RtpPosition> rtp_position,
                                 const std::optional<EpochCut>& cut, const std::optional<EpochCut>& inherited_cut) {
   ++input_run_;
+  last_arrival_time_ = get_input_time(last_arrival_time_);  // No epoch has the input that waits in `pacer_`.
   pacer_.reset();
   feed_ = Feed(options_.feed, feed_.get_parameters());
   start_epoch(now, rtp_position, epoch_.get_clock_offset(), std::nullopt, cut, inherited_cut);

@@ -55,6 +55,8 @@ class FeedStamper {
   // Stamps the input that is due in the InputPacer. Returns when to call it again, or kNever if none waits.
   Instant stamp_paced_input(Instant now);
   bool has_paced_input() const { return pacer_ && !pacer_->is_empty(); }
+  // The arrival time of the input that is stamped at `time`.
+  Instant get_input_time(Instant time) const { return pacer_ ? pacer_->get_input_time(time) : time; }
   // As Publisher::write_ahead and Publisher::get_written_ahead_count.
   bool write_held_input(Instant now, const PublisherInput& input, bool is_keyframe_final);
   size_t get_written_held_count() const { return ahead_times_.size() - std::min(ahead_times_.size(), count_paced()); }

@@ -23,6 +23,10 @@ class InputPacer {
   Instant get_due_time(Instant arrival_time) const {
     return std::max(arrival_time, due_time_ + scale_duration(arrival_time - input_time_, 1 / kCatchUpFactor));
   }
+  // The arrival time of the input that is due at `time`, or at the start if that is later.
+  Instant get_input_time(Instant time) const {
+    return std::min(time, input_time_ + scale_duration(std::max(time, due_time_) - due_time_, kCatchUpFactor));
+  }
   Instant get_deadline() const { return is_empty() ? kNever : entries_.front().arrival_time; }
 
   void add_entry(InputHistory::Entry entry) {

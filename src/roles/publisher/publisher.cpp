@@ -74,6 +74,7 @@ class Publisher::State final : public FeedProvider {
       history_.clear();
     }
     if (standby_) {
+      standby_->get_aligner().add_input(now, input, stamper_.get_input_hash());
       unaired_input_.note_standby_packet(now, input.arrival_time, get_unaired_timeout());
       request_.activity.standby_input_time = now;
     } else {
@@ -108,7 +109,7 @@ class Publisher::State final : public FeedProvider {
       review_time_ =
           align_deadline(now + (is_accepted_ && !awaits_handover_ ? 5 : 1) * kReviewInterval, kReviewInterval);
       if (now >= replacement_end_time_) restart_after_replacement();
-      if (!claim_ && !request_.is_replaced) stamper_.review_clock(now);
+      if (!claim_ && !request_.is_replaced && now > overlap_end_time_) stamper_.review_clock(now);
       review_numbering(now);
       review_role(now);
       update_standby_run(now);
@@ -208,6 +209,7 @@ class Publisher::State final : public FeedProvider {
 
   void write_digests(PublishRequest& request, std::optional<uint64_t> anchor_end) {
     request.probes = copy_detector_ ? copy_detector_->list_probes(request.send_time) : std::nullopt;
+    if (standby_ && !claim_) request.probes = standby_->get_aligner().list_probes(request.send_time);
     request.anchors.reset();
     if (!is_accepted_ || !anchor_end || request.probes) return;
     DigestList anchors = stamper_.get_anchors().get_log().list_entries(request.send_time, *anchor_end);
@@ -516,7 +518,8 @@ class Publisher::State final : public FeedProvider {
       unaired_input_.note_standby_reply(session->get_reply_time(), reply->view);
       standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
                                  session->get_min_round_trip(), reply->view, reply->coverage,
-                                 reply->highest_term.number, session->get_connection_time(), reply->has_gateway});
+                                 reply->highest_term.number, session->get_connection_time(), reply->has_gateway,
+                                 reply->probe_result});
     }
     const Duration timeout = get_standby_timeout(stamper_.get_delay());
     if (standby_reply) {
@@ -532,23 +535,38 @@ class Publisher::State final : public FeedProvider {
     }
     if (claim_ || awaits_numbering_) return;
     if (standby_ && !scheduler_.is_draining()) review_recording(now, stamper_.get_delay());
-    history_.discard_before(now - std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay) -
-                            (standby_ ? standby_->get_input_lead() : Duration{}));
+    history_.discard_before(find_covered_time(now) -
+                            std::max(stamper_.get_delay() * 3 / 2, feed_.get_parameters().delay));
     if (!standby_ || now < claim_time_ || scheduler_.is_draining()) return;
     if (const auto takeover = standby_->find_takeover(now, history_, stamper_.get_delay())) claim_feed(now, *takeover);
   }
 
-  // A standby that hears no active publisher saves its input in an epoch that never airs, in case that one has failed.
+  // No takeover needs the input before this time, apart from what the gateways lack. A publisher with a standby may
+  // have been replaced since its last acceptance, and then is that one's standby.
+  Instant find_covered_time(Instant now) {
+    if (standby_) return standby_->get_aligner().get_covered_time(now, stamper_.get_last_arrival_time());
+    if (!is_paired_) return now;
+    return std::max(stamper_.get_input_time(request_.acceptance_time), now - kInputComparisonWindow);
+  }
+
+  // A standby saves the input that the feed may lack in an epoch that never airs. `timeout` is zero at the input's end.
   void review_recording(Instant now, Duration timeout) {
+    if (standby_)
+      standby_->review_dropouts(now, history_, stamper_.get_last_arrival_time(), stamper_.get_delay(), timeout == 0s);
     const bool needs_recording = standby_ && standby_->needs_recording(now, stamper_.get_delay(), timeout);
-    if (needs_recording && standby_->has_same_stream()) linker_.mark_same_stream();
+    if (needs_recording && standby_->get_aligner().has_same_stream()) linker_.mark_same_stream();
     if (std::exchange(is_recording_, needs_recording) == needs_recording) return;
     if (!needs_recording) return stamper_.replace_epoch(now);
-    spdlog::warn("the standby of feed {} hears of no active publisher, so it records its input", options_.feed);
+    record_input(now, {history_.find_after(stamper_.get_last_arrival_time()), history_.end()});
+  }
+
+  void record_input(Instant now, const InputRange& input) {
+    spdlog::warn("the standby of feed {} records input that the active publisher may lack", options_.feed);
     linker_.raise_role(EpochRole::kStandby);
     standby_runs_.note_recording();
-    const auto first = history_.find_after(stamper_.get_last_arrival_time());
-    if (first != history_.end()) stamper_.stamp_history(now, history_, first, first->arrival_time, false);
+    for (auto entry = input.begin; entry != input.end; ++entry)
+      stamper_.stamp_input(now, entry->get_input(), entry->fingerprint, false);
+    stamper_.update_feed(now);
   }
 
   void stand_by(Instant now) {
@@ -600,9 +618,15 @@ class Publisher::State final : public FeedProvider {
   }
 
   void claim_feed(Instant now, const Takeover& takeover) {
+    const InputRange unaired = standby_->find_unaired_input(takeover, history_, stamper_.get_last_arrival_time());
+    if (unaired.begin != unaired.end) {
+      if (takeover.cut->is_seamless) linker_.mark_same_stream();
+      record_input(now, unaired);
+    }
     claim_ = {takeover.first_packet - history_.begin(), takeover.start_time, takeover.reason,
               describe_takeover(takeover)};
     claim_time_ = now;
+    overlap_end_time_ = takeover.overlap_end_time;
     is_recording_ = false;
     request_.is_takeover = true;
     request_.activity = {.first_packet_time = takeover.start_time, .last_packet_time = now};
@@ -628,7 +652,8 @@ class Publisher::State final : public FeedProvider {
     standby_.reset();
     standby_runs_.end_run();
     predecessor_.follow_packet({});
-    stamper_.get_anchors().clear_log();
+    const auto first_packet = history_.begin() + claim.first_index;
+    stamper_.get_anchors().discard_log_until(first_packet != history_.end() ? first_packet->arrival_time - 1ns : now);
     PublicationState& publication = stamper_.get_publication();
     is_accepted_ = publication.are_timestamps_final = true;
     request_.confirmation_time = request_.acceptance_time = air_start_time_ = now;
@@ -638,7 +663,7 @@ class Publisher::State final : public FeedProvider {
     air_time.add(epoch.get_timestamp(claim.start_time), epoch.get_timestamp(now));
     linker_.set_term(request_.term);
     linker_.set_handover(claim.handover);
-    stamper_.stamp_history(now, history_, history_.begin() + claim.first_index, claim.start_time, true);
+    stamper_.stamp_history(now, history_, first_packet, claim.start_time, true);
     // Overflows in the history have started further epochs.
     for (const auto& later : feed_.get_epochs()) {
       if (const std::optional<EpochCut>& later_cut = later->get_info().cut;
@@ -751,7 +776,8 @@ class Publisher::State final : public FeedProvider {
   std::optional<StandbyMonitor> standby_;
   bool is_recording_ = false;  // As the standby.
   std::optional<Claim> claim_;
-  Instant claim_time_ = kLongAgo;  // Of the pending claim, or else the earliest of the next one.
+  Instant claim_time_ = kLongAgo;        // Of the pending claim, or else the earliest of the next one.
+  Instant overlap_end_time_ = kLongAgo;  // As in Takeover, of the last claim.
   Instant replacement_time_ = kLongAgo;
   Duration damping_time_{};
 

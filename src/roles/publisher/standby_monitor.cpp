@@ -1,7 +1,5 @@
 #include "roles/publisher/standby_monitor.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -18,7 +16,7 @@ constexpr Duration kRedialTimeout = 1500ms;
 constexpr Duration kPeerReportTimeout = 400ms;
 // An input that has lost packets this recently is no better than the active publisher's.
 constexpr Duration kInputLossMemory = 2s;
-constexpr Duration kLeadMeasurementInterval = 500ms;
+constexpr Duration kAlignmentInterval = 500ms;
 // Longer than a running input holds its packets back.
 constexpr Duration kInputTimeout = 1500ms;
 // A queue that has grown by less than this is jitter.
@@ -62,6 +60,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   const Duration timeout = get_standby_timeout(delay);
   Instant request_time = kLongAgo;
   for (const StandbyReply& reply : replies) {
+    if (reply.probe_result) aligner_.add_probe_result(reply.request_time, *reply.probe_result);
     if (is_timely(reply, timeout)) request_time = std::max(request_time, reply.request_time);
   }
   if (request_time == kLongAgo || request_time < view_time_) return;
@@ -101,7 +100,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
     is_active_stale_ = true;
   }
   // A publisher that has restarted meanwhile may have reached the ingests first, and lacks the input of its downtime.
-  if (has_same_stream_ && request_time < first_view_time_ + kMinObservationTime)
+  if (aligner_.has_same_stream() && request_time < first_view_time_ + kMinObservationTime)
     copy_wait_time_ = request_time + round_trip_;
   is_reserved_ = view.is_reserved;
   const Instant previous_view_time = std::exchange(view_time_, request_time);
@@ -119,13 +118,16 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   const bool is_seamless = view.active->cut && view.active->cut->is_seamless;
   if (active_ && !is_seamless && view.active->term.publisher_id != active_->term.publisher_id &&
       (is_active_stale_ || view.active->is_newer_than(*active_)))
-    recording_end_time_ = view_time_ + round_trip_ + input_lag_ + timeout;
+    recording_end_time_ = view_time_ + round_trip_ + aligner_.get_input_lag() + timeout;
   if (std::exchange(is_active_stale_, false)) {
     active_.reset();
     checkpoints_.clear();
   }
   if (!active_ || view.active->is_newer_than(*active_)) {
+    if (!active_ || view.active->term.publisher_id != active_->term.publisher_id)
+      aligner_.restart_comparison(view_time_);
     active_ = view.active;
+    if (active_->first_packet) air_start_time_ = std::min(air_start_time_, active_->first_packet->time);
     for (const Checkpoint& checkpoint : active_->checkpoints) add_checkpoint(checkpoint, delay);
   }
   if (view_time_ - active_->heard_time < timeout) has_possible_dropout_ = false;
@@ -180,12 +182,11 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   }
   if (checkpoints_.empty() || checkpoints_.back().end < checkpoint.end) {
     checkpoints_.push_back(checkpoint);
-    recent_checkpoints_.push_back(checkpoint);
-    while (recent_checkpoints_.front().time < checkpoint.time - std::max(kMaxInputLag, delay))
-      recent_checkpoints_.pop_front();
+    aligner_.add_checkpoint(checkpoint, delay);
   }
   // A publisher that only sends goes on with its checkpoints while a later copy has yet to reach the cut.
-  const Instant oldest_time = std::clamp(active_->heard_time, view_time_ - input_lag_, view_time_) - delay;
+  const Instant oldest_time =
+      std::clamp(active_->heard_time, view_time_ - aligner_.get_input_lag(), view_time_) - delay;
   while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time) checkpoints_.pop_front();
 }
 
@@ -195,15 +196,15 @@ Instant StandbyMonitor::find_resume_time(const InputHistory& history, const Matc
   if (history.find_unique_index(checkpoint.fingerprint) != match.input_index) return checkpoint.time;
   const auto next = history.find_position(checkpoint.fingerprint, checkpoint.time);
   if (!next || *next == history.end()) return checkpoint.time;
-  const Instant resume_time = std::min((*next)->arrival_time - input_lag_, match.next_checkpoint_time);
+  const Instant resume_time = std::min((*next)->arrival_time - aligner_.get_input_lag(), match.next_checkpoint_time);
   return resume_time - checkpoint.time >= get_standby_timeout(delay) / 2 ? resume_time : checkpoint.time;
 }
 
 // Counts the packets between checkpoints in both inputs. A checkpoint waits until this publisher may have its packet.
 void StandbyMonitor::compare_inputs(const InputHistory& history, Duration delay) {
   // A later copy has later slots, but the cut must reach the subscribers before its own slot.
-  const Instant oldest_loss_time = view_time_ - std::min(delay / 2 + input_lag_, delay * 3 / 4);
-  const Instant due_time = view_time_ - get_standby_timeout(delay) / 4 - input_lag_;
+  const Instant oldest_loss_time = view_time_ - std::min(delay / 2 + aligner_.get_input_lag(), delay * 3 / 4);
+  const Instant due_time = view_time_ - get_standby_timeout(delay) / 4 - aligner_.get_input_lag();
   if (input_loss_ && input_loss_time_ < oldest_loss_time) input_loss_.reset();
   for (const Checkpoint& checkpoint : checkpoints_) {
     if (checkpoint.end < compared_end_ || checkpoint.time > due_time) continue;
@@ -237,53 +238,10 @@ bool StandbyMonitor::is_safe_cut(const Checkpoint& checkpoint, Duration delay) c
          (!input_loss_ || checkpoint.end <= input_loss_->end);
 }
 
-bool StandbyMonitor::Alignment::is_preferred_to(const Alignment& other, Duration expected_offset) const {
-  if (arrival_time == other.arrival_time) return false;
-  const bool is_reordered = arrival_time < other.arrival_time ? checkpoint_time >= other.checkpoint_time
-                                                              : checkpoint_time <= other.checkpoint_time;
-  return is_reordered &&
-         std::chrono::abs(get_offset() - expected_offset) < std::chrono::abs(other.get_offset() - expected_offset);
-}
-
-std::optional<StandbyMonitor::Alignment> StandbyMonitor::find_alignment(const InputHistory& history) const {
-  absl::flat_hash_map<uint64_t, Instant> times;
-  for (const Checkpoint& checkpoint : recent_checkpoints_) times[checkpoint.fingerprint] = checkpoint.time;
-  std::optional<Alignment> best;
-  for (auto entry = history.end(); entry != history.begin();) {
-    const auto match = times.find((--entry)->fingerprint);
-    if (!entry->is_content || match == times.end()) continue;
-    if (const Alignment alignment{entry->arrival_time, match->second};
-        !best || alignment.is_preferred_to(*best, offset_before_loop_))
-      best = alignment;
-  }
-  return best;
-}
-
-bool StandbyMonitor::is_other_pass(const InputHistory& history, Instant arrival_time) const {
-  const std::optional<Alignment> best = find_alignment(history);
-  return best && best->is_preferred_to({arrival_time, checkpoints_.back().time}, offset_before_loop_);
-}
-
-std::optional<Duration> StandbyMonitor::measure_input_lag(const InputHistory& history) const {
-  if (const std::optional<Alignment> best = find_alignment(history)) return std::max(best->get_offset(), Duration{});
-  // After an outage, a later copy is still at a time of which there are no checkpoints.
-  if (has_same_stream_ && view_time_ < first_view_time_ + input_lag_ + kInputTimeout) return input_lag_;
-  // An input that has ended is no other stream just because its matching packets have left `history`.
-  if (has_same_stream_ && history.find_after(view_time_ - kInputTimeout) == history.end()) return input_lag_;
-  return {};
-}
-
 void StandbyMonitor::compare_streams(const InputHistory& history) {
-  if (checkpoints_.empty() || view_time_ < lead_measurement_time_ + kLeadMeasurementInterval) return;
-  lead_measurement_time_ = view_time_;
-  std::optional<Instant> time = history.find_last_arrival_time(checkpoints_.back().fingerprint);
-  if (time && is_other_pass(history, *time)) time.reset();
-  if (time) input_lead_ = std::clamp<Duration>(checkpoints_.back().time - *time, 0s, kMaxInputLag);
-  const std::optional<Duration> lag =
-      time ? std::max(*time - checkpoints_.back().time, Duration{}) : measure_input_lag(history);
-  if (lag) input_lag_ = std::min(*lag, kMaxInputLag);
-  if (lag && !active_->loop_period) offset_before_loop_ = time ? *time - checkpoints_.back().time : *lag;
-  if (!is_active_stale_ && !has_possible_dropout_) has_same_stream_ = lag.has_value();
+  if (checkpoints_.empty() || view_time_ < alignment_time_ + kAlignmentInterval) return;
+  alignment_time_ = view_time_;
+  aligner_.update_alignment(history, active_->loop_period.has_value());
 }
 
 // Without an active publisher no cut continues the stream, so the takeover after an outage omits its input.
@@ -299,6 +257,31 @@ bool StandbyMonitor::needs_recording(Instant now, Duration delay, Duration timeo
   return needs_recording_ || now < recording_end_time_;
 }
 
+void StandbyMonitor::review_dropouts(Instant now, const InputHistory& history, Instant saved_time, Duration delay,
+                                     bool is_final) {
+  if (!is_final && now < dropout_review_time_ + kAlignmentInterval) return;
+  dropout_review_time_ = now;
+  const Duration timeout = get_standby_timeout(delay);
+  if (aligner_.detect_dropout(history, is_final ? now : now - timeout, saved_time) ||
+      (is_final && aligner_.has_unmatched_input(history, saved_time)))
+    recording_end_time_ = std::max(recording_end_time_, now + timeout);
+}
+
+// An earlier copy that the active publisher has not reached yet looks like another stream.
+InputRange StandbyMonitor::find_unaired_input(const Takeover& takeover, const InputHistory& history,
+                                              Instant saved_time) {
+  InputRange unsaved{history.find_after(saved_time), history.end()};
+  InputRange none{history.end(), history.end()};
+  if (!takeover.cut) return none;
+  if (takeover.cut->is_seamless)
+    return aligner_.detect_dropout(history, takeover.start_time, saved_time) ? unsaved : none;
+  if (aligner_.is_other_stream() || air_start_time_ == kNever) return none;
+  if (active_->is_takeover || aligner_.get_resume_time() > air_start_time_ + kMinObservationTime) return unsaved;
+  // Inputs that began together are most likely two encoders. A replay would return what is outside the feed's time.
+  const auto begin = std::max(unsaved.begin, history.find_after(air_start_time_ + kMaxLagError));
+  return {begin, std::max(begin, history.find_after(takeover.checkpoint.time - kMaxLagError))};
+}
+
 Duration StandbyMonitor::estimate_transit(Duration delay) const {
   return (std::clamp<Duration>(active_->round_trip, 0s, delay) + round_trip_) / 2;
 }
@@ -306,7 +289,9 @@ Duration StandbyMonitor::estimate_transit(Duration delay) const {
 std::optional<Takeover> StandbyMonitor::find_first_takeover(Instant now, const InputHistory& history,
                                                             Duration delay) const {
   const auto first_packet = find_keyframe(history, now - delay / 2);
-  if (view_time_ - first_view_time_ < kRedialTimeout || first_packet == history.end()) return {};
+  if (view_time_ - first_view_time_ < kRedialTimeout || first_packet == history.end() ||
+      aligner_.is_probe_pending(view_time_, delay))
+    return {};
   return Takeover{
       .first_packet = first_packet, .start_time = first_packet->arrival_time - 1ns, .reason = "no_publisher"};
 }
@@ -353,22 +338,26 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
   for (auto checkpoint = chosen.base(); checkpoint != checkpoints_.end(); ++checkpoint) {
     if (auto takeover = find_seamless_cut(*checkpoint, false)) return *takeover;
   }
-  return choose_keyframe_cut(history, *chosen, input_lag);
+  return choose_keyframe_cut(history, *chosen, delay, input_lag);
 }
 
 // Nothing replaces the packets between such a cut and the keyframe, so it keeps all that the gateways may hold.
-Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen,
+Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen, Duration delay,
                                              Duration input_lag) const {
+  // `history` may be much longer, but the slots of this input have passed.
+  const Instant expired_time = view_time_ - delay * 3 / 2 - aligner_.get_input_lead();
   Sequence end = chosen.end;
   if (coverage_ && coverage_->epoch == chosen.epoch) {
     end = std::clamp(coverage_->sequence_end.value_or(end), end, checkpoints_.back().end);
   } else {
     for (const Checkpoint& checkpoint : checkpoints_) {
-      if (history.find_after(checkpoint.time + input_lag) == history.begin()) end = std::max(end, checkpoint.end);
+      const Instant copy_time = checkpoint.time + input_lag;
+      if (copy_time < expired_time || history.find_after(copy_time) == history.begin())
+        end = std::max(end, checkpoint.end);
     }
   }
   const Checkpoint& next = *std::ranges::lower_bound(checkpoints_, end, {}, &Checkpoint::end);
-  const auto keyframe = find_keyframe(history, next.time + input_lag);
+  const auto keyframe = find_keyframe(history, std::max(next.time + input_lag, expired_time));
   // A loss in this input has spoiled the fingerprint, and the active publisher has aired this very keyframe.
   const auto position = next.end == end && next.payload_hash
                             ? history.find_payload(*next.payload_hash, next.time + input_lag, kMaxArrivalError)
@@ -378,10 +367,11 @@ Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const 
   return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen, keyframe};
 }
 
-// In a loop, the times have chosen the pass. In the same stream, they have chosen a keyframe that may have aired.
+// In a loop, the times have chosen the pass. In what may be the same stream, they have chosen a keyframe that may have
+// aired.
 void StandbyMonitor::classify_join(const InputHistory& history, Takeover& takeover) const {
   takeover.is_parent_complete = active_->final_packet && takeover.cut->end >= active_->final_packet->position.end;
-  if (has_same_stream_) takeover.join = EpochJoin::kEstimated;
+  if (aligner_.may_be_later_copy()) takeover.join = EpochJoin::kEstimated;
   if (!takeover.cut->is_seamless) return;
   const bool is_unique = !active_->loop_period && history.find_unique_index(takeover.checkpoint.fingerprint);
   takeover.join = is_unique ? EpochJoin::kExact : EpochJoin::kEstimated;
@@ -406,7 +396,8 @@ std::optional<EpochCut> StandbyMonitor::find_bypassing_cut(const EpochCut& cut) 
 
 std::optional<InputHistory::Iterator> StandbyMonitor::find_newest_position(const InputHistory& history) const {
   const auto position = history.find_position(checkpoints_.back().fingerprint, checkpoints_.back().time);
-  return position && is_other_pass(history, (*position - 1)->arrival_time) ? std::nullopt : position;
+  return position && aligner_.is_other_pass(history, (*position - 1)->arrival_time, checkpoints_.back()) ? std::nullopt
+                                                                                                         : position;
 }
 
 // A cut would retract what the active publisher has aired during the pause, and this input cannot replace that.
@@ -431,7 +422,7 @@ bool StandbyMonitor::is_own_fault_likely(Instant now, const InputHistory& histor
 
 void StandbyMonitor::detect_dropout(Instant now, const InputHistory& history, Duration delay) {
   const Duration timeout = get_standby_timeout(delay);
-  if (!has_same_stream_ || active_->is_finished() || view_time_ - active_->heard_time < timeout) return;
+  if (!aligner_.has_same_stream() || active_->is_finished() || view_time_ - active_->heard_time < timeout) return;
   const InputPause pause = find_pause(now, history, active_->heard_time + timeout / 2);
   has_possible_dropout_ |= pause.end_time - pause.start_time >= timeout / 2;
 }
@@ -461,8 +452,8 @@ Duration StandbyMonitor::measure_stall(Instant now, const InputHistory& history,
   // A choked ingest explains the stall. Unlike a silent one, it takes a gateway up to two timeouts to leave.
   const int timeout_count = view_time_ < ingest_queue_.congestion_time + timeout ? 3 : 2;
   // A relay that opens the feed while the encoder is silent cannot tell that it lacks nothing.
-  const Duration stalled_time =
-      std::min(stall_, measure_wait(history, history.find_after(view_time_ - lag_ - input_lead_ - timeout)));
+  const Duration stalled_time = std::min(
+      stall_, measure_wait(history, history.find_after(view_time_ - lag_ - aligner_.get_input_lead() - timeout)));
   return is_congested || !is_input_complete ? Duration{} : stalled_time / timeout_count;
 }
 
@@ -478,7 +469,7 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   if (is_active_stale_) {
     // The ingests have restarted. Subscribers may still have the packets up to the last checkpoint to release.
     if (observation_time < kRedialTimeout) return {};
-    if (checkpoints_.back().time + measure_input_lag(history).value_or(0s) < now - delay * 5 / 4)
+    if (checkpoints_.back().time + aligner_.measure_input_lag(history).value_or(0s) < now - delay * 5 / 4)
       return find_first_takeover(now, history, delay);
   }
 
@@ -492,14 +483,14 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   // The search for a fingerprint is costly, and the times usually rule out a takeover.
   if (std::max({silence, stall, measure_wait(history, later_input)}) < timeout && !can_fill_loss) return {};
   const auto position = find_newest_position(history);
-  const Duration input_lag = position ? Duration{} : measure_input_lag(history).value_or(0s);
+  const Duration input_lag = position ? Duration{} : aligner_.measure_input_lag(history).value_or(0s);
   // Until then, this input is a late copy of what the network has. A publisher that only sends has later checkpoints.
   const Instant copy_time =
       (input_lag > Duration{} ? std::min(newest.time, active_->heard_time) : newest.time) + input_lag;
   const bool is_copy_due = input_lag == Duration{} || now > copy_time;
-  if (!is_copy_due && stall < timeout && !can_fill_loss) {
+  if (!is_copy_due) {
     if (now - (history.end() - 1)->add_time < kInputTimeout) copy_wait_time_ = now;
-    return {};
+    if (stall < timeout && !can_fill_loss) return {};
   }
   detect_dropout(now, history, delay);
   if (is_own_fault_likely(now, history, delay, position ? std::nullopt : std::optional(copy_time))) return {};
@@ -510,12 +501,13 @@ std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHi
   Takeover takeover = choose_cut(history, delay, input_lag);
   if (awaits_gateway(takeover)) return {};
   classify_join(history, takeover);
+  if (!is_copy_due) takeover.overlap_end_time = newest.time + input_lag + timeout;
   takeover.reason = "input_incomplete";
   if (can_fill_loss && takeover.join == EpochJoin::kExact) return takeover;
   if (!takeover.cut->is_seamless) {
     // Another standby can continue without a loss. This one's own reservation takes a while to expire.
     if (is_reserved_ && now - copy_wait_time_ > 5 * timeout) return {};
-    if (takeover.first_packet == history.end()) return {};
+    if (takeover.first_packet == history.end() || aligner_.is_probe_pending(view_time_, delay)) return {};
     takeover.start_time = takeover.first_packet->arrival_time - 1ns;
   }
   // The active publisher's encoder works for as long as content arrives there, even if that is not published yet.

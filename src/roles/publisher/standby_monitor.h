@@ -8,6 +8,7 @@
 #include "core/base/epoch_cut.h"
 #include "roles/protocol/input_history.h"
 #include "roles/protocol/publish_messages.h"
+#include "roles/publisher/input_aligner.h"
 
 namespace feedrelay {
 
@@ -20,6 +21,7 @@ struct StandbyReply {
   uint64_t highest_term = 0;
   Instant connection_time = kLongAgo;
   bool has_gateway = true;
+  std::optional<ProbeResult> probe_result{};
 };
 
 struct Takeover {
@@ -31,6 +33,8 @@ struct Takeover {
   const char* reason = "";
   EpochJoin join = EpochJoin::kNewStream;
   bool is_parent_complete = false;  // As in JoinFlags.
+  // Until then a later copy has payloads that subscribers have released. They skip those only in the first epoch.
+  Instant overlap_end_time = kLongAgo;
 };
 
 // A standby takes over when it has input that the network does not get from the active publisher. Only the ingests'
@@ -40,6 +44,7 @@ class StandbyMonitor {
   // Before `damping_end`, it does not take over from a publisher that works in part. Both may be failing alike.
   explicit StandbyMonitor(Instant damping_end = kLongAgo) : damping_end_(damping_end) {}
 
+  InputAligner& get_aligner() { return aligner_; }
   // Each ingest's latest reply. They may have been added before.
   void add_replies(std::span<const StandbyReply> replies, Duration delay);
   // The result is valid until `history` changes.
@@ -50,8 +55,6 @@ class StandbyMonitor {
   std::optional<EpochCut> find_bypassing_cut(const EpochCut& cut) const;
   // When the newest request was sent that an ingest has answered in time.
   Instant get_view_time() const { return view_time_; }
-  // As the last publisher that was compared.
-  bool has_same_stream() const { return has_same_stream_; }
   uint64_t get_term() const { return term_; }
   // As in PublishRequest.
   bool is_awaiting_copy(Instant now, Duration delay) const {
@@ -60,8 +63,12 @@ class StandbyMonitor {
   // True from the time at which it has heard no active publisher for `timeout`, until it hears one. If the feed had
   // none when the ingests last answered, it is true as soon as they have fallen silent.
   bool needs_recording(Instant now, Duration delay, Duration timeout);
-  // How much earlier this publisher gets the stream than the active one. `history` has to cover that in addition.
-  Duration get_input_lead() const { return input_lead_; }
+  // Makes needs_recording true for a moment if the feed lacks input that has arrived after `saved_time`, and that no
+  // takeover has supplied. With `is_final`, none will.
+  void review_dropouts(Instant now, const InputHistory& history, Instant saved_time, Duration delay, bool is_final);
+  // The part of `history` to record before `takeover`, if that skips input after `saved_time` which may be of the
+  // feed's stream and has not aired.
+  InputRange find_unaired_input(const Takeover& takeover, const InputHistory& history, Instant saved_time);
 
  private:
   struct Match {
@@ -74,20 +81,7 @@ class StandbyMonitor {
     Duration usual_delay{};  // The same, over the times without a stall.
     Instant congestion_time = kLongAgo;
   };
-  // The times of one position of the stream, in this input and at the active publisher.
-  struct Alignment {
-    Instant arrival_time;
-    Instant checkpoint_time;
 
-    Duration get_offset() const { return arrival_time - checkpoint_time; }
-    // Only in a loop can two positions have another order in each input. The nearer pass is then the likelier copy.
-    bool is_preferred_to(const Alignment& other, Duration expected_offset) const;
-  };
-
-  // That of the newest input that matches a checkpoint, in the nearest pass.
-  std::optional<Alignment> find_alignment(const InputHistory& history) const;
-  // True if the input of `arrival_time` matches the newest checkpoint, but is not of the nearest pass.
-  bool is_other_pass(const InputHistory& history, Instant arrival_time) const;
   // After the newest checkpoint.
   std::optional<InputHistory::Iterator> find_newest_position(const InputHistory& history) const;
   // True during and shortly after a pause of this input that began with the active publisher's silence, or that
@@ -112,9 +106,6 @@ class StandbyMonitor {
   Duration measure_stall(Instant now, const InputHistory& history, Duration delay) const;
   // True if a cut at `checkpoint` loses no packet.
   bool is_safe_cut(const Checkpoint& checkpoint, Duration delay) const;
-  // How much later this publisher gets the stream than the active one. Empty for another stream.
-  std::optional<Duration> measure_input_lag(const InputHistory& history) const;
-  // Updates `input_lead_`, `input_lag_` and `has_same_stream_`.
   void compare_streams(const InputHistory& history);
   // By which the times of checkpoints are late: from the active publisher to an ingest, and from there to this one.
   Duration estimate_transit(Duration delay) const;
@@ -128,7 +119,8 @@ class StandbyMonitor {
   // At the newest safe checkpoint, or else at the oldest one. If `history` lacks that, at the nearest one that it has.
   Takeover choose_cut(const InputHistory& history, Duration delay, Duration input_lag) const;
   // For an input that lacks the position of `chosen`. The cut is not before that.
-  Takeover choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen, Duration input_lag) const;
+  Takeover choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen, Duration delay,
+                               Duration input_lag) const;
 
   Instant damping_end_;
   uint64_t term_ = 0;  // The highest one so far, and when it was first seen.
@@ -138,9 +130,9 @@ class StandbyMonitor {
   Instant view_time_ = kLongAgo;
   Duration round_trip_{};
   std::optional<ActivePublisher> active_;
+  Instant air_start_time_ = kNever;  // The earliest first packet of an epoch that a view has named.
   // No view has named a publisher since `first_view_time_`. `active_` and the checkpoints are from before that.
   bool is_active_stale_ = false;
-  bool has_same_stream_ = false;
   // This copy of the stream paused when the active publisher fell silent, and that one has not been heard since.
   bool has_possible_dropout_ = false;
   Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.
@@ -149,15 +141,13 @@ class StandbyMonitor {
   Instant start_time_ = kNever;            // Of the first call of needs_recording.
   bool is_reserved_ = false;
   Instant copy_wait_time_ = kLongAgo;
-  Duration input_lead_{};
-  Duration input_lag_{};           // As measure_input_lag, at the last match.
-  Duration offset_before_loop_{};  // As Alignment::get_offset, when the active publisher last reported no loop.
-  Instant lead_measurement_time_ = kLongAgo;
-  std::deque<Checkpoint> checkpoints_;         // Of one epoch, in order.
-  std::deque<Checkpoint> recent_checkpoints_;  // Of any epoch, for the longest input lag.
-  std::optional<Coverage> coverage_;           // The newest one.
-  Instant coverage_time_ = kLongAgo;           // The view time at which it was new.
-  Instant coverage_resume_time_ = kLongAgo;    // The end of the last timeout without a new one.
+  InputAligner aligner_;
+  Instant dropout_review_time_ = kLongAgo;
+  Instant alignment_time_ = kLongAgo;        // The view time of the last InputAligner::update_alignment.
+  std::deque<Checkpoint> checkpoints_;       // Of one epoch, in order.
+  std::optional<Coverage> coverage_;         // The newest one.
+  Instant coverage_time_ = kLongAgo;         // The view time at which it was new.
+  Instant coverage_resume_time_ = kLongAgo;  // The end of the last timeout without a new one.
   Duration lag_{};                   // The age of the first requested packet that an ingest and all gateways lack.
   Instant missing_time_ = kLongAgo;  // Of that packet.
   Duration backlog_{};               // The part of lag_ that a join or a takeover has caused.
