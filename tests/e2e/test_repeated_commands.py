@@ -122,3 +122,11 @@ def test_only_the_same_feeds_in_the_same_region_renew_a_grant(network, options, 
     network.grant_profile("tv", *HOLDER_OPTIONS, "--expires", "now+48h").unlink()
     network.grant_profile("tv", *options)
     run_feedrelay("grants", "--config", network.config_path, "--expiring-days", 14, expected_status=int(not is_renewal))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing records which edges have joined")
+def test_revoke_rejects_the_mistyped_name_of_a_joined_edge(network, tmp_path):
+    options = ["--region", "west", "--count", 1, "--expires", "now+1h", "--output", tmp_path / "token.toml"]
+    run_feedrelay("token", "--config", network.config_path, *options)
+    network.start_nodes()
+    run_feedrelay("revoke", "--config", network.config_path, "join-west-0123456789abcdef", expected_status=2)

@@ -439,6 +439,9 @@ ExitStatus run_import(const ImportOptions& options) {
   const Result<FetchedEntries> fetched = fetch_holder_entries(options, *authority, *sheet);
   if (!fetched) return report_rejection(ExitStatus::kBadUsage, fetched.error());
   lock = lock_config_directory(options.config_path);
+  // Another import may have been killed meanwhile.
+  if (const Result<> recovered = options.is_dry_run ? Result<>{} : recover_import(options); !recovered)
+    return report_rejection(ExitStatus::kFailure, recovered.error());
   const Result<PreparedImport> prepared = prepare_import(options, *authority, *sheet, *fetched);
   if (!prepared) return report_rejection(ExitStatus::kBadUsage, prepared.error());
   const ImportPlan& plan = prepared->plan;
