@@ -136,6 +136,17 @@ struct SaveReport {
   }
 };
 
+// The archives of the sender's network.toml. A publisher gets it before its first report, and after each change.
+struct ArchiveRoster {
+  static constexpr uint8_t kType = kFirstBulkMessageType + 11;
+  std::vector<std::string> names;
+
+  template <class Visitor>
+  void visit_fields(Visitor& visit) {
+    visit(names);
+  }
+};
+
 // What the archives have found out about one order's hold and one stream.
 struct HoldBounds {
   OrderId order_id{};

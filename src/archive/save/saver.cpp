@@ -41,6 +41,8 @@ struct ArchiveState {
   Instant offer_time = kLongAgo;
   Instant answered_offer_time = kLongAgo;
   std::optional<Duration> clock_offset;  // A lower bound of its monotonic clock minus this one.
+  std::optional<ArchiveRoster> roster;   // The last one, also of an earlier channel. Release 0.3.0 sends none.
+  bool is_unlisted = false;              // It has left network.toml, so it gets no packet and counts as no copy.
 };
 
 }  // namespace
@@ -174,16 +176,45 @@ class Saver::State {
     backlog_scheduler_.update(now, views, get_usable_archives(now, kMaxReportAge).size() >= kRequiredCopies);
   }
 
+  // A removed archive keeps its old network.toml, and one that has missed a reload looks the same. So the majority of
+  // the other archives decides, and a single key cannot stop saving while two others work.
+  void update_unlisted_archives() {
+    for (size_t index = 0; index < archives_.size(); ++index) {
+      ArchiveState& archive = archives_[index];
+      int balance = 0;
+      for (const ArchiveState& other : archives_) {
+        if (&other != &archive && other.roster)
+          balance += std::ranges::count(other.roster->names, archive.link.get_name()) > 0 ? 1 : -1;
+      }
+      archive.is_unlisted = balance < 0;
+      if (!archive.is_unlisted) continue;
+      archive.server = {};
+      acknowledgements_.forget_archive(index);
+    }
+  }
+
   void process_messages(Instant now, size_t archive_index) {
     ArchiveState& archive = archives_[archive_index];
     if (archive.link.replace_closed_channel(now, endpoint)) {
       archive.server = {};
       archive.clock_offset.reset();
       acknowledgements_.forget_archive(archive_index);
+      // A revoked archive has no say.
+      if (!archive.link.get_certificate_problem().empty()) {
+        archive.roster.reset();
+        update_unlisted_archives();
+      }
     }
     for (const Buffer& message : archive.link.take_messages()) {
+      // It is sent only once, and may precede the other nodes' revocations.
+      if (auto roster = decode_message<ArchiveRoster>(message)) {
+        archive.roster = std::move(*roster);
+        update_unlisted_archives();
+        continue;
+      }
       BulkChannel* const channel = archive.link.find_channel();
-      if (channel == nullptr || !is_revocation_checked(archive)) break;
+      if (channel == nullptr || !is_revocation_checked(archive)) continue;
+      if (archive.is_unlisted) continue;
       if (auto request = decode_message<FetchRequest>(message)) {
         backlog_scheduler_.set_priority(now, *request);
         if (now >= trust_time_) archive.server.add_request(*channel, std::move(*request));
@@ -294,7 +325,8 @@ class Saver::State {
   void send_offer(Instant now, size_t archive_index) {
     archives_[archive_index].offer_time = now + kOfferInterval;
     BulkChannel* const channel = archives_[archive_index].link.find_channel();
-    if (channel == nullptr || !is_revocation_checked(archives_[archive_index])) return;
+    if (channel == nullptr || archives_[archive_index].is_unlisted || !is_revocation_checked(archives_[archive_index]))
+      return;
     SaveOffer offer{now, options_.feed, spool.get_save_lag(now), spool.describe_epochs(now)};
     if (options_.publication != nullptr) offer.unaired_input = options_.publication->unaired_input;
     add_standby_runs(offer);
@@ -326,6 +358,7 @@ class Saver::State {
       if (const size_t first = report == nullptr ? index : find_same_disk(now, usable, *report).value_or(index);
           first != index)
         state = "on the same disk as " + archives_[first].link.get_name();
+      if (archive.is_unlisted) state = "not in the other archives' network.toml";
       if (!archive.link.get_certificate_problem().empty()) state = archive.link.get_certificate_problem();
       if (!archive.refusal.empty()) state = archive.refusal;
       text += fmt::format("; {}: {}", archive.link.get_name(), state);

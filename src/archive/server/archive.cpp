@@ -58,6 +58,9 @@ class Archive::State {
     disk_ids_ = options_.disk_ids.empty() || is_trial_network(*config_) ? DiskIds{hash_text(name_)} : options_.disk_ids;
     ledger_.quotas.set_feeds(config_->feeds);
     if (replicas_) replicas_->set_config(now, *config_);
+    for (ArchiveSession& session : sessions_) {
+      if (is_unlisted_node(session.get_peer())) session.get_channel().close();
+    }
   }
 
   Instant poll(Instant now) {
@@ -126,11 +129,15 @@ class Archive::State {
                                     [this](const StreamKey& stream) { return find_save_lag(stream); }, &recorder});
   }
 
+  bool is_unlisted_node(const Identity& peer) const { return peer.is_node && config_->find_node(peer.name) == nullptr; }
+
   ConnectionHandler* accept_connection(Instant now, Connection& connection) {
     const Identity& peer = connection.get_peer();
     const auto session_count = std::ranges::count_if(
         sessions_, [&](const ArchiveSession& session) { return session.get_peer().serial == peer.serial; });
-    if (!context_ || peer.token || static_cast<size_t>(session_count) >= kMaxSessionsPerCertificate) return nullptr;
+    if (!context_ || peer.token || is_unlisted_node(peer) ||
+        static_cast<size_t>(session_count) >= kMaxSessionsPerCertificate)
+      return nullptr;
     return &sessions_.emplace_back(now, connection, *context_).get_channel();
   }
 

@@ -56,10 +56,20 @@ void ArchiveSession::apply_amendment() {
   }
 }
 
+void ArchiveSession::send_roster() {
+  roster_config_ = context_.config;
+  ArchiveRoster roster;
+  for (const NodeConfig& node : roster_config_->nodes) {
+    if (node.role == Role::kArchive) roster.names.push_back(node.name);
+  }
+  channel_.send(roster);
+}
+
 Instant ArchiveSession::poll(Instant now) {
   apply_amendment();
   for (const Buffer& message : channel_.take_messages()) process_message(now, message);
   if (offer_) {
+    if (roster_config_ != context_.config) send_roster();
     if (verifier_.poll()) reported_version_ = 0;
     send_report(now);
     source_.send_requests(now, channel_);

@@ -46,6 +46,7 @@ class ArchiveSession {
 
   void process_message(Instant now, Bytes message);
   void apply_amendment();
+  void send_roster();
   bool is_peer_an_archive() const;
   // These three send a refusal if they return false.
   bool check_archive();
@@ -74,6 +75,7 @@ class ArchiveSession {
   BackfillSource source_;
   PacketVerifier verifier_;
 
+  std::shared_ptr<const NetworkConfig> roster_config_;  // Of the last ArchiveRoster.
   std::optional<SaveOffer> offer_;
   SaveReport report_;  // The last one sent.
   Instant report_time_ = kLongAgo;

@@ -186,6 +186,7 @@ void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply
   peer.contact_time = now;
   peer.is_draining = reply.is_draining;
   if (reply.is_writable) peer.writable_time = now;
+  peer.comparison->has_inventory = true;
   peer.comparison->known_version = reply.version;
   peer.comparison->request_time = reply.is_partial ? now : now + kInventoryInterval;
   Comparison& comparison = *peer.comparison;
@@ -246,7 +247,8 @@ std::vector<std::string> ReplicaSet::find_peers_on_disk(const DiskIds& disk_ids)
 std::vector<ArchivePeerStatus> ReplicaSet::describe_peers() const {
   std::vector<ArchivePeerStatus> statuses;
   for (const Peer& peer : peers_) {
-    statuses.push_back({peer.link.get_name(), peer.comparison != nullptr && peer.has_replied, peer.is_lost});
+    const bool is_connected = peer.comparison != nullptr && peer.comparison->has_inventory && peer.has_replied;
+    statuses.push_back({peer.link.get_name(), is_connected, peer.is_lost});
   }
   return statuses;
 }

@@ -62,6 +62,7 @@ class ReplicaSet {
     RangeSet get_latest_held(const StreamKey& stream) const;
 
     BackfillSource source;
+    bool has_inventory = false;  // A peer that refuses this archive completes the handshake first.
     uint64_t known_version = 0;
     Instant request_time = kLongAgo;  // kNever while a request is outstanding.
     std::deque<Inventory> fresh_inventories;
