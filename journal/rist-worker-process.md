@@ -27,9 +27,10 @@ A thread of librist can hang while the rest of the worker runs, so there are fou
 | The parent gets no heartbeat. This covers a join of a hung thread | 2 s |
 | A context that calls sends nothing, not even RTCP | `keepalive-interval` plus 2 s |
 | An input gets data and releases none | Twice `buffer` plus 2 s |
-| An input gets source descriptions and gives no statistics | The same |
+| A listening input gets source descriptions and sends no RTCP | `keepalive-interval` plus 2 s |
 
-The last two count over all senders, so a stranger cannot restart an input that delivers. No timeout counts a suspension.
+The last two count over all senders, so a stranger cannot restart an input that delivers. No timeout counts a suspension. The last one first watched librist's
+statistics, as a comment suggested. They begin only with a flow's data, so an idle encoder restarted the input every 4 s.
 
 ## Validation
 

@@ -84,9 +84,10 @@ void ListenerProxy::redirect_session(Session& session, const SocketAddress& libr
   }
 }
 
-void ListenerProxy::forward_to_caller(Session& session) const {
+void ListenerProxy::forward_to_caller(Session& session) {
   session.loopback_socket.receive([&](Instant now, const Route& source, std::span<const Datagram> datagrams) {
     if (source.remote != session.library_route.remote) return;
+    reply_count_ += datagrams.size();
     session.reply_count += datagrams.size();
     session.idle_tick_count = 0;
     if (session.peer_socket) return session.peer_socket->send(now, datagrams);

@@ -31,6 +31,8 @@ class ListenerProxy {
 
   // Returns the caller that the library knows as `loopback_address`. Thread-safe.
   std::optional<SocketAddress> find_caller(const SocketAddress& loopback_address) const;
+  // The datagrams of the library to all callers. Thread-safe.
+  uint64_t get_reply_count() const { return reply_count_; }
 
  private:
   struct Session {
@@ -45,7 +47,7 @@ class ListenerProxy {
   };
 
   void forward_to_library(Instant now, const Route& route, std::span<const Datagram> datagrams);
-  void forward_to_caller(Session& session) const;
+  void forward_to_caller(Session& session);
   Result<Session*> add_session(const Route& route);
   void redirect_session(Session& session, const SocketAddress& library_address,
                         const std::vector<Buffer>& first_datagrams);
@@ -57,6 +59,7 @@ class ListenerProxy {
   const Route library_route_;
   const Router router_;
   WarningLimiter warning_limiter_;
+  std::atomic<uint64_t> reply_count_ = 0;
   EventLoop loop_;
   mutable std::mutex mutex_;     // For the changes of sessions_, and for find_caller.
   std::list<Session> sessions_;  // Oldest first.

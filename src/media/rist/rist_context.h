@@ -21,7 +21,7 @@ class RistReceiverListener {
   virtual ~RistReceiverListener() = default;
   // A packet has left the recovery buffer.
   virtual void on_block(const rist_data_block& block) = 0;
-  // Every RistOptions::get_receive_delay while a sender's session lasts, whether or not it sends data.
+  // Every RistOptions::get_receive_delay while a sender's session lasts, from its first data on.
   virtual void on_statistics(const rist_stats_receiver_flow& statistics) = 0;
 };
 

@@ -91,10 +91,7 @@ class RistLibraryInput {
   // Of the receivers that a caller starts for one run, a later one has a higher `receiver_number`.
   RistReceiver::Callbacks create_callbacks(uint64_t receiver_number) {
     return {std::bind_front(&RistLibraryInput::add_block, this, receiver_number),
-            [this] {
-              session_time_ = read_monotonic_clock();
-              ++statistics_count_;
-            },
+            [this] { session_time_ = read_monotonic_clock(); },
             [this](Bytes packet) {
               if (is_first_transmission(packet)) ++admitted_count_;
               if (is_rist_rtcp(packet) && find_described_flow_id(packet)) ++description_count_;
@@ -187,12 +184,15 @@ class RistLibraryInput {
     const Duration timeout = 2 * options_.get_receive_delay() + kRistStallTimeout;
     if (release_stall_.update_counts(now, admitted_count_, released_count_) > timeout)
       return make_error("librist has received packets for {} ms, and has released none", timeout / 1ms);
-    // A sender that gets no RTCP may stop its data.
-    if (session_stall_.update_counts(now, description_count_, statistics_count_) > timeout)
-      return make_error("librist has ignored a sender's RTCP for {} ms", timeout / 1ms);
+    // A sender that gets no RTCP may stop its data. A listener sends RTCP only to a sender that has described itself.
+    const Duration rtcp_timeout = options_.get_keepalive_interval() + kRistStallTimeout;
+    const uint64_t reply_count = listener_proxy_ ? listener_proxy_->get_reply_count()
+                                 : simple_proxy_ ? simple_proxy_->get_reply_count()
+                                                 : 0;
     library_silence_.update_silence(now, caller_proxy_ ? caller_proxy_->get_library_time() : now);
-    if (library_silence_.has_expired(options_.get_keepalive_interval() + kRistStallTimeout))
-      return make_error("librist has stopped sending RTCP");
+    if (options_.is_listener ? session_stall_.update_counts(now, description_count_, reply_count) > rtcp_timeout
+                             : library_silence_.has_expired(rtcp_timeout))
+      return make_error("librist has sent no RTCP for {} ms", rtcp_timeout / 1ms);
     return {};
   }
 
@@ -283,7 +283,6 @@ class RistLibraryInput {
   std::atomic<uint64_t> admitted_count_ = 0;  // First transmissions that librist has got.
   std::atomic<uint64_t> released_count_ = 0;
   std::atomic<uint64_t> description_count_ = 0;  // RTCP packets that start or continue a session.
-  std::atomic<uint64_t> statistics_count_ = 0;
   OverdueDetector overdue_detector_;
   StallDetector release_stall_;
   StallDetector session_stall_;

@@ -79,10 +79,11 @@ void RistSimpleProxy::forward_to_library(bool is_rtcp_port, Instant now, const R
   }
 }
 
-void RistSimpleProxy::forward_to_sender(const Flow& flow) const {
+void RistSimpleProxy::forward_to_sender(const Flow& flow) {
   flow.loopback_socket.receive([&](Instant, const Route& source, std::span<const Datagram> datagrams) {
     const auto is_source = [&](const auto& entry) { return entry.second.library_address == source.remote; };
     if (std::ranges::none_of(flow.sessions, is_source)) return;
+    reply_count_ += datagrams.size();
     for (const Datagram& datagram : datagrams) {
       const Bytes packet = remove_tunnel_header({datagram.body.data(), datagram.get_size()});
       if (packet.empty()) continue;

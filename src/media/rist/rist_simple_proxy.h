@@ -22,6 +22,9 @@ class RistSimpleProxy {
   RistSimpleProxy(const RistSimpleProxy&) = delete;
   ~RistSimpleProxy() { loop_.stop(); }
 
+  // The datagrams of librist to all senders. Thread-safe.
+  uint64_t get_reply_count() const { return reply_count_; }
+
  private:
   struct Session {
     SocketAddress library_address;
@@ -37,7 +40,7 @@ class RistSimpleProxy {
   };
 
   void forward_to_library(bool is_rtcp_port, Instant now, const Route& route, std::span<const Datagram> datagrams);
-  void forward_to_sender(const Flow& flow) const;
+  void forward_to_sender(const Flow& flow);
   Result<Flow*> open_flow(Instant now, Bytes packet);
   void send_to_receiver(Instant now, Flow& flow, const RistReceiverPool::Destination& destination, Bytes packet);
   void send_in_tunnel(const Flow& flow, const SocketAddress& address, Bytes packet, uint32_t timestamp_mask = 0);
@@ -47,6 +50,7 @@ class RistSimpleProxy {
   RistReceiverPool& receivers_;
   WarningLimiter warning_limiter_;
   Buffer tunnel_packet_;
+  std::atomic<uint64_t> reply_count_ = 0;
   EventLoop loop_;
   std::map<uint32_t, Flow> flows_;  // By flow ID.
   Watcher rtp_watcher_;

@@ -34,6 +34,8 @@ Bytes warn_of_peer(std::string_view cause) {
 Bytes RistTunnelReader::read_packet(const Datagram& datagram) {
   const Bytes packet = decode_packet(datagram);
   if (packet.empty()) return {};
+  // librist replies to the virtual source port, and aborts if that is 0.
+  if (is_rist_rtcp(packet) && load_integer<uint16_t>(packet.data() - kVirtualPortBytes) == 0) return {};
   if (const std::optional<uint32_t> flow_id = is_rist_rtcp(packet) ? find_described_flow_id(packet) : std::nullopt)
     flow_id_ = flow_id;
   return read_rist_flow_id(packet) == flow_id_ ? packet : Bytes();

@@ -12,7 +12,7 @@ namespace {
 const Buffer kReport{0x80, 201, 0, 1, 0, 0, 0, 2};
 const Buffer kRtpHeader{0x80, 33, 0, 1, 0, 0, 0, 0, 0, 0, 0, 2};
 const Buffer kExtendedRtpHeader{0x90, 33, 0, 1, 0, 0, 0, 0, 0, 0, 0, 2};
-const Buffer kTunnelHeader{0, 0x08, 0x88, 0xb6, 0, 0, 0, 0};
+const Buffer kTunnelHeader{0, 0x08, 0x88, 0xb6, 0, 1, 0, 2};
 
 bool is_valid_behind_report(const Buffer& block) { return is_valid_rist_packet(concatenate({kReport, block})); }
 
@@ -68,6 +68,12 @@ TEST(RistTunnelReader, KeepsItsFlowAtAReportWithADamagedSsrc) {
   report[kTunnelHeader.size() + 4] = 1;
   EXPECT_FALSE(is_accepted(report));
   EXPECT_TRUE(is_accepted(data));
+}
+
+TEST(RistTunnelReader, RejectsASendersReportFromTheVirtualPortZero) {
+  Buffer report = concatenate({kTunnelHeader, kReport, build_description(0, 2)});
+  report[5] = 0;
+  EXPECT_TRUE(RistTunnelReader("").read_packet({report}).empty());
 }
 
 TEST(RistTunnelReader, RejectsPlaintextWhereTheUrlHasASecret) {

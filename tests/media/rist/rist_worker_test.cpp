@@ -125,6 +125,15 @@ TEST_P(RistWorkerTest, AnOutputRestartsAfterAHangAndCountsWhatItHasNotSent) {
   EXPECT_FALSE(output_->has_continuous_receiver());
 }
 
+// Each wait exceeds every timeout of a hang.
+TEST_P(RistWorkerTest, NoWorkerRestartsWhileTheLinkIsIdle) {
+  const std::vector<pid_t> workers = list_child_processes();
+  recorder_.run_until([] { return false; }, 3500ms);
+  ASSERT_TRUE(wait_for_new_packet());
+  recorder_.run_until([] { return false; }, 3500ms);
+  EXPECT_EQ(list_child_processes(), workers);
+}
+
 TEST_P(RistWorkerTest, AnOutputFinishesWhileItsWorkerHangs) {
   ASSERT_TRUE(wait_for_new_packet());
   kill(get_output_worker(), SIGSTOP);
