@@ -257,6 +257,8 @@ def test_archives_that_started_behind_refuse_an_expired_grant_once_corrected(net
     expiry = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - DAY_S))
     with WallClock(tmp_path / "clock", -40 * DAY_S) as clock:
         network.start_nodes(*ARCHIVES)
+    # An expiry is final only once a gateway has confirmed that no amendment postpones it.
+    network.start_nodes("gateway-east", "gateway-west")
     with WallClock(tmp_path / "client-clock", -40 * DAY_S):
         options = ["--region", "west", "--feeds", "*", "--expires", expiry]
         command = ["replay", "--list", "--timeout", 5, "--profile", network.grant_profile("expired", *options)]
