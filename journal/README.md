@@ -90,6 +90,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Packets saved more than 5 s late](save-lag.md)
 - [Storing epoch links](stored-links.md)
 - [Replay follows the chain, and only inserts](replay-chain.md)
+- [A selection is one part of the chain](chain-selection.md)
 - [Archives know of a standby before they know its epochs](standby-runs.md)
 - [Replay with two publishers](superseded-packets.md)
 - [Selection by time, deletion, and what archives withhold](deletion-and-time.md)

@@ -81,7 +81,8 @@ Assembly assemble_recordings(const std::vector<TestRecording>& recordings) {
     ranges[stream.epoch] = epoch.held.get_bounds();
     undecided[stream.epoch] = epoch.held;
   }
-  ReplayParts parts = plan_parts(epochs, EpochTimeline(epochs, "feed"), ranges, {});
+  const EpochTimeline timeline(epochs, "feed");
+  ReplayParts parts = plan_parts(epochs, timeline, build_epoch_chain(epochs, timeline), ranges, {});
   std::vector<RangeSet> remaining;
   for (const ReplayPart& part : parts) remaining.push_back(part.packets.get_intersection(epochs.at(part.stream).held));
   ReplayAssembler assembler(parts);

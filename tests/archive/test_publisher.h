@@ -62,7 +62,8 @@ class TestPublisher {
   uint64_t input_run_ = 0;
 };
 
-struct PayloadRecord final : ReplayListener {
+struct PayloadRecord final : FollowListener {
+  void on_listing(Instant /*now*/, const Listing& new_listing) override { listing = new_listing; }
   void on_packet(Instant now, const PacketHeader& header, Bytes payload) override;
   void on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) override { gaps[epoch].add(range); }
   void on_filled(EpochId epoch, SequenceRange range) override { filled[epoch].add(range); }
@@ -80,6 +81,7 @@ struct PayloadRecord final : ReplayListener {
   // As in "0-99 120-199". The indexes of an encoder other than the first have its number as a prefix: "1:0-99".
   std::string format_runs() const;
 
+  Listing listing;
   std::vector<PayloadId> payloads;
   std::vector<WallTime> timestamps;
   size_t keyframe_count = 0;

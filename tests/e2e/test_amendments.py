@@ -163,8 +163,22 @@ def test_a_subscription_and_a_replay_get_only_their_windows(network, live_feed):
     totals = read_client_totals(network, "tv")
     assert (totals["gap_packets"], totals["gap_seconds"]) == (0, 0)
 
-    first_time, last_time, log = replay_times(expected_status=4)
-    assert f"the next needs --from {windows[1][0]}.000" in log
+    options = ["--profile", holder.profile_path, "--feed", "feed-0"]
+    whole = Subscription(network, "whole")
+    run_feedrelay("replay", *options, "--output", whole.output_path, "--events", whole.events_path)
+    replayed_times = [live_feed.send_times[number] for number in whole.read_numbers()]
+    counts = [sum(begin - 0.1 <= sent_time < end for sent_time in replayed_times) for begin, end in windows]
+    assert min(counts) > 0 and sum(counts) == len(replayed_times)
+    assert len(read_events(whole.events_path, "discontinuity")) == 1
+    listing_path = network.directory / "listing.jsonl"
+    run_feedrelay("replay", *options, "--list", "--events", listing_path)
+    rows = read_events(listing_path, "recording")
+    assert [row["last_sequence"] - row["first_sequence"] + 1 for row in rows] == counts
+    run_feedrelay("replay", "--profile", holder.profile_path, "--list", "--events", listing_path)
+    [row_of_all_feeds] = read_events(listing_path, "recording")[2:]
+    assert all(row_of_all_feeds[key] == rows[1][key] for key in ("last_sequence", "last_timestamp"))
+    first_time, last_time, log = replay_times("--to", windows[1][0], expected_status=4)
+    assert "ends after the rights" in log
     assert (first_time, last_time) == pytest.approx(windows[0], abs=0.5) and last_time < windows[0][1]
     first_time, last_time, _ = replay_times("--from", windows[1][0], expected_status=0)
     assert (first_time, last_time) == pytest.approx(windows[1], abs=0.5) and last_time < windows[1][1]

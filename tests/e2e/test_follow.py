@@ -91,6 +91,14 @@ def test_an_srt_decoder_of_a_follower_plays_through_a_takeover_by_the_standby(ne
     assert events[2]["join"] == "exact"
 
 
+def test_a_follower_without_a_decoder_is_incomplete(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    options = ["--profile", live_feed.profile_path, "--feed", "feed-0", "--from", "now", "--to", "now+1s"]
+    options += ["--output", f"srt://127.0.0.1:{find_free_port()}?mode=listener"]
+    assert "the output has dropped" in run_feedrelay("replay", "--follow", *options, expected_status=4).stderr
+
+
 def test_a_follower_takes_no_sequence_range(network):
     options = ["--profile", network.grant_profile("holder", "--region", "west", "--feeds", "*"), "--feed", "feed-0"]
     result = run_feedrelay("replay", "--follow", "--epoch", "1", "--output", "/dev/null", *options, expected_status=2)

@@ -55,3 +55,14 @@ def test_replay_and_report_equal_those_of_the_release_that_recorded_the_sample(n
     assert result.stdout.endswith("deleted\n" if sample_name == "history-v3" else "is withheld\n")
     run_feedrelay(*command, "--release", "--yes")
     assert replay_numbers(network) == expand_runs(expected["all_runs"])
+
+
+def test_a_link_of_release_0_3_0_to_an_outdated_position_keeps_its_parent_in_the_chain(network):
+    """record_stale_link_sample.py describes the sample."""
+    start_stored_network(network, "stale-link-v4")
+    options = ["--profile", network.directory / "holder.toml", "--feed", "feed-0", "--output", "-"]
+    for index, mode in enumerate([[], ["--follow", "--to", "now-10s"]]):
+        events_path = network.directory / f"replay-{index}.jsonl"
+        result = run_feedrelay("replay", *options, *mode, "--events", events_path)
+        assert [int(line.split()[1]) for line in result.stdout.splitlines()] == list(range(150))
+        assert [event["aired"] for event in read_events(events_path, "started")] == [True, True]

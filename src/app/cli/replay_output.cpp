@@ -134,7 +134,7 @@ class PacedReplayOutput final : public BufferedOutput {
     return fmt::format("{}{} possible drops, which the decoder has acknowledged late: raise the output's latency",
                        certain_count > 0 ? certain_text + ", and has " : "the output has ", bounds.possible_count);
   }
-  bool has_continuous_receiver() const override { return keeps_time_ || output_->has_continuous_receiver(); }
+  bool has_continuous_receiver() const override { return output_->has_continuous_receiver(); }
 
  private:
   bool check_connection(Instant now) {
@@ -150,7 +150,7 @@ class PacedReplayOutput final : public BufferedOutput {
     if (!is_connected && !keeps_time_) return false;
     if (!is_connected || (needs_keyframe_ && !is_keyframe_)) {
       needs_keyframe_ = true;
-      skipped_count_ += keeps_time_ ? 0 : 1;
+      ++skipped_count_;
       has_packet_ = false;
       return true;
     }

@@ -16,6 +16,10 @@ constexpr const char* kEraseLine = "\r\x1b[K";
 }  // namespace
 
 void ReplayProgress::start(Instant now, uint64_t total_packets) {
+  if (total_packets_ > 0) {
+    total_packets_ += total_packets;
+    return;
+  }
   is_terminal_ = isatty(STDERR_FILENO) != 0;
   start_time_ = now;
   show_time_ = total_packets == 0 ? kNever : is_terminal_ ? now : now + kLogInterval;

@@ -3,76 +3,156 @@
 #include <algorithm>
 
 namespace feedrelay {
+namespace {
+
+using Step = ReplayAssembler::Step;
+
+constexpr uint64_t kUnlimitedCount = uint64_t{1} << 60;
+
+}  // namespace
 
 CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection,
-                       const MergedEpochs& epochs, const std::vector<EpochRange>& selected)
-    : fetcher_(survey, timeout) {
-  for (const auto& [epoch, range] : selected) selected_[epoch].add(range);
-  const EpochTimeline timeline(epochs, selection.feed);
+                       const MergedEpochs& epochs, const std::vector<RecordedEpoch>& erased, bool finds_only_copies)
+    : fetcher_(survey, timeout),
+      selection_(selection, {.epochs = finds_only_copies ? std::vector<RecordedEpoch>{} : erased}, epochs,
+                 SurveyPurpose::kDeletion),
+      finds_only_copies_(finds_only_copies) {
+  for (const RecordedEpoch& recorded : erased) erased_[recorded.epoch].add(recorded.range);
   for (const auto& [time, boundary] :
        {std::pair(selection.from, &MergedEpoch::from), std::pair(selection.to, &MergedEpoch::to)}) {
-    if (!time) continue;
-    std::map<EpochId, SequenceRange> context;
-    for (const auto& [stream, epoch] : epochs) context[stream.epoch] = find_near_packets(epoch, *time, epoch.*boundary);
-    ReplayParts parts = plan_parts(epochs, timeline, {}, context);
-    if (parts.size() > 1 && parts.back().side) plans_.push_back(std::move(parts));
+    if (time) borders_.push_back({*time, boundary, get_context_span(selection_, *time) * 9 / 8});
   }
 }
 
 Instant CopySearch::poll(Instant now) {
-  using Kind = ReplayAssembler::Step::Kind;
-  while (!plans_.empty() && !result_) {
-    if (!assembler_) assembler_.emplace(plans_.front());
-    const ReplayAssembler::Step step = assembler_->take_step();
-    if (step.kind == Kind::kDone) {
-      assembler_.reset();
-      plans_.pop_front();
-    } else if (step.kind == Kind::kInputNeeded) {
-      if (const Instant deadline = read_part(now, step.part_index); deadline > now)
-        return std::min(deadline, fetcher_.send_requests(now));
-    } else if (step.kind == Kind::kDuplicate && is_selected(step.original_part_index, step.original_sequence)) {
-      add_copy(step);
+  while (!borders_.empty() && !result_) {
+    if (!scan_) start_scan();
+    const Instant deadline = scan_->poll(now, fetcher_);
+    if (!scan_->is_finished() && !result_) return deadline;
+    scan_.reset();
+    if (!has_covered_span()) {
+      borders_.front().estimated_span *= 2;
+      continue;
     }
+    mark_copies();
+    add_copies();
+    borders_.pop_front();
   }
   if (!result_) result_ = std::move(copies_);
   return kNever;
 }
 
-Instant CopySearch::read_part(Instant now, size_t part_index) {
-  const ReplayPart& part = plans_.front()[part_index];
-  ReplayFetcher::Item item = fetcher_.take_item(now, part.stream, part.packets);
-  if (const auto* wait = std::get_if<ReplayFetcher::Wait>(&item)) return wait->deadline;
-  if (auto* run = std::get_if<PacketRun>(&item)) {
-    assembler_->add_run(part_index, std::move(*run));
-  } else if (const auto* gap = std::get_if<ReplayFetcher::Gap>(&item)) {
-    if (fetcher_.is_deleted(part.stream, gap->range.begin)) return now;
-    result_ = make_error("packets {} to {} of epoch {} may be copies of selected ones, and no archive returns them",
-                         gap->range.begin, gap->range.end - 1, static_cast<uint64_t>(part.stream.epoch));
-  } else {
-    assembler_->end_part(part_index);
+// The held packets that the listing does not prove to lie outside the context's span.
+RangeSet CopySearch::find_candidates(const MergedEpoch& epoch) const {
+  const WallTime time = borders_.front().time;
+  const Duration span = get_context_span(selection_, time);
+  SequenceRange range = kAllSequences;
+  for (const auto& [sequence, timestamp] : epoch.range_borders) {
+    if (timestamp < time - span) range.begin = sequence + 1;
+    if (timestamp > time + span) range.end = std::min(range.end, sequence);
   }
-  return now;
+  return range.is_empty() ? RangeSet{} : epoch.held.get_intersection({range});
 }
 
-bool CopySearch::is_selected(size_t part_index, Sequence sequence) const {
-  const auto range = selected_.find(plans_.front()[part_index].stream.epoch);
-  return range != selected_.end() && range->second.contains(sequence);
-}
-
-void CopySearch::add_copy(const ReplayAssembler::Step& step) {
-  const PacketRecord& copy = step.record;
-  if (is_selected(step.part_index, copy.sequence)) return;
-  const EpochId epoch = plans_.front()[step.part_index].stream.epoch;
-  const auto is_found = [&](const Copies& found) {
-    return found.epoch == epoch && found.range.contains(copy.sequence);
+void CopySearch::start_scan() {
+  const Border& border = borders_.front();
+  context_.clear();
+  for (const auto& [stream, epoch] : selection_.get_epochs()) {
+    const SequenceRange near =
+        find_near_packets(epoch, border.time, epoch.*border.boundary, border.estimated_span, kUnlimitedCount);
+    if (!near.is_empty()) context_[stream.epoch] = intersect_ranges(near, find_candidates(epoch).get_bounds());
+  }
+  parts_ = plan_parts(selection_.get_epochs(), selection_.get_timeline(), selection_.get_chain(), {}, context_);
+  // Without a side range, the timestamps have decided.
+  if (parts_.size() < 2 || !parts_.back().side) {
+    parts_.clear();
+    context_.clear();
+  }
+  for (ReplayPart& part : parts_) part.selected = part.packets.get_bounds();
+  packets_.assign(parts_.size(), {});
+  slice_.emplace(selection_, parts_);
+  const auto on_gap = [this](const ReplayPart& part, SequenceRange range) {
+    if (fetcher_.is_deleted(part.stream, range.begin)) return;
+    result_ = make_error("packets {} to {} of epoch {} may be copies of selected ones, and no archive returns them",
+                         range.begin, range.end - 1, static_cast<uint64_t>(part.stream.epoch));
   };
-  const auto previous = last_copy_indexes_.find(epoch);
-  if (previous != last_copy_indexes_.end() && copies_[previous->second].range.end == copy.sequence) {
-    ++copies_[previous->second].range.end;
-    copies_[previous->second].last_timestamp = copy.timestamp;
-  } else if (std::ranges::none_of(copies_, is_found)) {
-    last_copy_indexes_[epoch] = copies_.size();
-    copies_.push_back({epoch, {copy.sequence, copy.sequence + 1}, copy.timestamp, copy.timestamp});
+  scan_.emplace(parts_, kUnlimitedCount, AssemblyScan::Callbacks{std::bind_front(&CopySearch::add_step, this), on_gap});
+}
+
+void CopySearch::add_step(const Step& step) {
+  const StreamKey& stream = parts_[step.part_index].stream;
+  ScannedPacket& packet = packets_[step.part_index][step.record.sequence] = {step.record.timestamp};
+  if (step.kind == Step::Kind::kDuplicate) packet.original = {step.original_part_index, step.original_sequence};
+  const bool is_in_slice =
+      step.kind == Step::Kind::kPacket
+          ? slice_->select_packet(step)
+          : step.kind == Step::Kind::kAlternate && is_content_missing(step.reason) && slice_->surrounds_alternate(step);
+  // A packet that has aired keeps its own time. An epoch with unconfirmed timestamps may be later than its position.
+  const StreamKnowledge& knowledge = selection_.get_epochs().at(stream).knowledge;
+  const bool has_own_time = knowledge.air_time.get_ranges().contains(AirTime::to_position(packet.timestamp)) ||
+                            (knowledge.marks && knowledge.marks->latest_end_time);
+  packet.is_erased =
+      erased_[stream.epoch].contains(step.record.sequence) || (is_in_slice && !finds_only_copies_ && !has_own_time);
+}
+
+// An epoch's rate near the time can exceed its mean rate.
+bool CopySearch::has_covered_span() const {
+  const WallTime time = borders_.front().time;
+  const Duration span = get_context_span(selection_, time);
+  return std::ranges::all_of(context_, [&](const auto& entry) {
+    const SequenceRange candidates = find_candidates(selection_.get_epoch(entry.first)).get_bounds();
+    bool has_start = candidates.is_empty() || entry.second.begin <= candidates.begin;
+    bool has_end = candidates.is_empty() || entry.second.end >= candidates.end;
+    for (size_t index = 0; index < parts_.size(); ++index) {
+      if (parts_[index].stream.epoch != entry.first || packets_[index].empty()) continue;
+      has_start |= packets_[index].begin()->second.timestamp < time - span;
+      has_end |= packets_[index].rbegin()->second.timestamp > time + span;
+    }
+    return has_start && has_end;
+  });
+}
+
+bool CopySearch::has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const {
+  const std::vector<ChainSegment>& segments = selection_.get_chain().segments;
+  const auto parent = std::ranges::find(segments, part.stream.epoch, &ChainSegment::epoch);
+  return part.side && segments.end() - parent > 1 && part.side->packets.begin == parent->packets.end &&
+         timestamp < std::next(parent)->takeover_time;
+}
+
+// An erased packet takes its copies with it. So does one that a replaced publisher stamped before the takeover,
+// although the chain has the successor's copy.
+void CopySearch::mark_copies() {
+  const auto find_original = [&](const ScannedPacket& packet) -> ScannedPacket* {
+    if (!packet.original) return nullptr;
+    const auto original = packets_[packet.original->first].find(packet.original->second);
+    return original != packets_[packet.original->first].end() ? &original->second : nullptr;
+  };
+  for (size_t index = 0; index < parts_.size(); ++index) {
+    for (const auto& [sequence, packet] : packets_[index]) {
+      ScannedPacket* const original = packet.is_erased ? find_original(packet) : nullptr;
+      if (original != nullptr && has_aired_before_takeover(parts_[index], packet.timestamp)) original->is_erased = true;
+    }
+  }
+  for (auto& part_packets : packets_) {
+    for (auto& [sequence, packet] : part_packets) {
+      const ScannedPacket* const original = find_original(packet);
+      packet.is_erased |= original != nullptr && original->is_erased;
+    }
+  }
+}
+
+// Each border decides on the packets that are stamped beyond it. A packet between two erased ones is erased too.
+void CopySearch::add_copies() {
+  const Border& border = borders_.front();
+  for (size_t index = 0; index < parts_.size(); ++index) {
+    std::optional<Copies> copies;
+    for (const auto& [sequence, packet] : packets_[index]) {
+      if (!packet.is_erased || (border.boundary == &MergedEpoch::from) != (packet.timestamp < border.time)) continue;
+      if (!copies) copies = {parts_[index].stream.epoch, {sequence, sequence}, packet.timestamp};
+      copies->range.end = sequence + 1;
+      copies->last_timestamp = packet.timestamp;
+    }
+    if (copies) copies_.push_back(*copies);
   }
 }
 

@@ -1,18 +1,20 @@
-// Finds the copies of a deletion's packets in other epochs. Two publishers stamp one payload differently, so near
-// either time of the selection a copy can lie outside it, and a replay would return it in place of the deleted packet.
+// Finds the packets of a deletion whose timestamps lie outside its times. Two publishers stamp one payload differently,
+// so near either time a copy or a fill can have such a timestamp, and a replay would still return that content.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <deque>
 
-#include "archive/replay/replay_assembler.h"
-#include "archive/replay/replay_fetcher.h"
+#include "archive/replay/assembly_scan.h"
+#include "archive/replay/output_slice.h"
 
 namespace feedrelay {
 
-// Assembles the epochs around both times as a replay does.
+// Assembles the epochs around both times as a replay does, but over kMaxInputLag at any packet rate.
 class CopySearch {
  public:
-  // Consecutive packets of one epoch that a replay leaves out, because it returns a selected packet for each.
+  // Consecutive packets of one epoch.
   struct Copies {
     EpochId epoch{};
     SequenceRange range;
@@ -20,28 +22,50 @@ class CopySearch {
     WallTime last_timestamp;
   };
 
-  // `epochs` has only the feed of `selection`. `selected` is what the deletion names without the copies.
+  // `epochs` has only the feed of `selection`. `erased` is what the deletion names by timestamps. Unless
+  // `finds_only_copies`, the result also has the fills that a replay of `selection` returns.
   CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection, const MergedEpochs& epochs,
-             const std::vector<EpochRange>& selected);
+             const std::vector<RecordedEpoch>& erased, bool finds_only_copies);
 
   // Returns when to call it again.
   Instant poll(Instant now);
-  // Set once the search has ended. The copies are not among the selected packets.
+  // Set once the search has ended.
   const std::optional<Result<std::vector<Copies>>>& get_result() const { return result_; }
   // For the survey's callbacks.
   ReplayFetcher& get_fetcher() { return fetcher_; }
 
  private:
-  bool is_selected(size_t part_index, Sequence sequence) const;
-  void add_copy(const ReplayAssembler::Step& step);
-  Instant read_part(Instant now, size_t part_index);
+  // One time of the selection.
+  struct Border {
+    WallTime time;
+    TimeBoundary MergedEpoch::*boundary = nullptr;
+    Duration estimated_span{};  // At an epoch's mean rate. It doubles until the packets cover the context's span.
+  };
+  struct ScannedPacket {
+    WallTime timestamp;
+    std::optional<std::pair<size_t, Sequence>> original;  // Of a duplicate, with its part index.
+    bool is_erased = false;
+  };
+
+  void start_scan();
+  RangeSet find_candidates(const MergedEpoch& epoch) const;
+  void add_step(const ReplayAssembler::Step& step);
+  bool has_covered_span() const;
+  bool has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const;
+  void mark_copies();
+  void add_copies();
 
   ReplayFetcher fetcher_;
-  std::map<EpochId, RangeSet> selected_;
-  std::deque<ReplayParts> plans_;  // One per time. `assembler_` reads the first.
-  std::optional<ReplayAssembler> assembler_;
+  const ChainSelection selection_;
+  const bool finds_only_copies_;
+  std::map<EpochId, RangeSet> erased_;
+  std::deque<Border> borders_;  // The next five fields belong to the first.
+  std::map<EpochId, SequenceRange> context_;
+  ReplayParts parts_;
+  std::optional<OutputSlice> slice_;
+  std::optional<AssemblyScan> scan_;
+  std::vector<absl::btree_map<Sequence, ScannedPacket>> packets_;  // By part index.
   std::vector<Copies> copies_;
-  std::map<EpochId, size_t> last_copy_indexes_;  // Into `copies_`.
   std::optional<Result<std::vector<Copies>>> result_;
 };
 

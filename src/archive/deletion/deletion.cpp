@@ -71,9 +71,10 @@ void DeletionClient::start_plan(Instant now) {
   const bool has_copies = order.hold && !order.hold->epoch && (order.from || order.to);
   const bool has_resumed_copies =
       plan_->resumed_order && plan_->resumed_order->hold && !plan_->resumed_order->hold->epoch;
-  if ((!has_copies && !has_resumed_copies) || (order.ranges.empty() && plan_->side_packets.empty()))
+  if (!has_copies && (!has_resumed_copies || (order.ranges.empty() && plan_->side_packets.empty())))
     return complete_request(now);
-  copy_search_.emplace(survey_, options_.timeout, options_.selection, plan_->epochs, order.ranges);
+  copy_search_.emplace(survey_, options_.timeout, options_.selection, plan_->epochs, plan_->result.epochs,
+                       has_resumed_copies);
   border_reader_.emplace(*plan_);
 }
 

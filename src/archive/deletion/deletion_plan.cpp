@@ -192,6 +192,7 @@ class DeletionPlanner {
       if (!end_epoch(stream, epoch)) report_open_epoch(stream, epoch, hold, erased[stream.epoch]);
     }
     end_standby_run();
+    if (!hold.epoch) report_open_standby_runs(hold);
     plan_.order.hold = std::move(hold);
   }
 
@@ -201,6 +202,19 @@ class DeletionPlanner {
       if (selection_.epoch != run.id || !selects_epoch_end()) continue;
       plan_.result.epoch_end = {run.id, 0};
       plan_.order.epoch_end = {run.id, AirTime::to_position(run.monitored_end)};
+    }
+  }
+
+  // A standby that is cut off saves its input. The hold covers its copies up to kMaxCopyOffset from the times.
+  void report_open_standby_runs(const DeletionHold& hold) {
+    for (const StandbyRun& run : listing_.open_standby_runs) {
+      if (run.monitored_end + kMaxStandbyReportAge >= hold.command_time ||
+          run.unknown_start >= get_hold_end(hold) + kMaxCopyOffset)
+        continue;
+      plan_.result.open_problems.push_back(fmt::format(
+          "standby {0} of feed {1} is not connected, so its spool may have selected packets; if its host is gone, end "
+          "it with --epoch {0} --first-sequence 0",
+          static_cast<uint64_t>(run.id), selection_.feed));
     }
   }
 
@@ -246,10 +260,13 @@ class DeletionPlanner {
     const WallTime described_end = std::max(epoch.last_time, marks->published_time - kMaxInputHoldTime);
     if (!marks->has_ended && !epoch.has_recent_offer && hold.sequences.end > epoch.published.end &&
         described_end < selection_.to.value_or(WallTime::max())) {
-      plan_.result.open_problems.push_back(fmt::format(
-          "epoch {0} of feed {1} has no recorded end, so its spool may have further selected packets; if its host is "
-          "gone, end it with --epoch {0} --first-sequence {2}",
-          id, stream.feed, epoch.published.end));
+      const std::string advice =
+          epoch.save_lag
+              ? "its publisher is on the air, so repeat the command later"
+              : fmt::format("if its host is gone, end it with --epoch {} --first-sequence {}", id, epoch.published.end);
+      plan_.result.open_problems.push_back(
+          fmt::format("epoch {} of feed {} has no recorded end, so its spool may have further selected packets; {}", id,
+                      stream.feed, advice));
     } else if (overlaps && !undecided.is_empty()) {
       plan_.result.open_problems.push_back(
           fmt::format("packets {} to {} of epoch {} of feed {} are not saved yet, and may be selected", undecided.begin,

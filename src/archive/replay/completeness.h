@@ -7,6 +7,9 @@
 
 namespace feedrelay {
 
+// A standby whose StandbyRun::monitored_end is older is not connected.
+inline constexpr Duration kMaxStandbyReportAge = 5s;
+
 // True if its publisher may have further packets than it has reported. Release 0.2.0 has recorded no ends.
 bool is_open(const MergedEpoch& epoch);
 // The earliest timestamp of such a packet of an open epoch.

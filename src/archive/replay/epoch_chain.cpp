@@ -55,7 +55,11 @@ class ChainBuilder {
       const bool follows_parent =
           previous != nullptr && node.link->parent == StreamPosition{previous->id, previous->segment.packets.end};
       if (!follows_parent && node.segment.join == EpochJoin::kExact) node.segment.join = EpochJoin::kEstimated;
-      if (node.segment.join == EpochJoin::kExact) node.segment.lag = get_lag(node);
+      if (node.segment.join == EpochJoin::kExact) {
+        node.segment.lag = get_lag(node);
+        node.segment.takeover_time = get_takeover_time(node) - timeline_.get_shift(node.id) +
+                                     timeline_.get_clock_shift(node.id) - timeline_.get_clock_shift(previous->id);
+      }
       // An empty segment passes its join on to the packets that follow.
       if (node.segment.join == EpochJoin::kExact && is_segment_empty(*previous)) {
         node.segment.join = previous->segment.join;
@@ -95,6 +99,12 @@ class ChainBuilder {
     return child.link->clock_offset + timeline_.get_shift(child.id) - timeline_.get_shift(child.link->parent->epoch);
   }
 
+  WallTime get_takeover_time(const Node& child) const {
+    const std::optional<EpochCut>& cut = child.epoch->knowledge.air_time.get_cut();
+    return std::max(cut ? cut->takeover_time + timeline_.get_shift(child.id) : WallTime{},
+                    timeline_.get_link_time(child.id));
+  }
+
   // The epochs of one spool have the same input, and so no copies of each other's packets.
   bool is_join_unrecorded(const Node& previous, const Node& node) const {
     const std::optional<EpochMarks>& marks = node.epoch->knowledge.marks;
@@ -123,6 +133,9 @@ class ChainBuilder {
                     node.link->join,
                     timeline_.get_link_time(node.id),
                     child != nullptr ? timeline_.get_parent_end_time(child->id) : timeline_.get_end_time(node.id)};
+    const std::optional<EpochMarks>& marks = child != nullptr ? child->epoch->knowledge.marks : std::nullopt;
+    if (marks && marks->link && marks->link->parent && marks->link->parent->epoch == node.id)
+      node.segment.linked_end = marks->link->parent->end;
   }
 
   // Two segments overlap in time only if no link orders them. The one that has aired at that time stays in the chain,
@@ -220,11 +233,9 @@ class ChainBuilder {
         side.offset = get_lag(child);
       }
       // An ingest accepts the replaced publisher until it hears of the takeover.
-      const std::optional<EpochCut>& cut = child.epoch->knowledge.air_time.get_cut();
-      const WallTime takeover_time = cut ? cut->takeover_time + timeline_.get_shift(child.id) : WallTime{};
       set_air_time(node,
                    AirTime::make_range(
-                       std::max(takeover_time, timeline_.get_link_time(child.id)) + kMaxPause,
+                       get_takeover_time(child) + kMaxPause,
                        next != nullptr ? timeline_.get_parent_end_time(next->id) : timeline_.get_end_time(node.id)),
                    side);
     }
@@ -258,6 +269,11 @@ class ChainBuilder {
 };
 
 }  // namespace
+
+bool has_aired(const ChainSegment& segment, const MergedEpoch& epoch, const PacketRecord& record) {
+  return record.sequence < segment.linked_end ||
+         epoch.knowledge.air_time.get_ranges().contains(AirTime::to_position(record.timestamp));
+}
 
 EpochChain build_epoch_chain(const MergedEpochs& epochs, const EpochTimeline& timeline) {
   return ChainBuilder(epochs, timeline).build_chain();

@@ -16,6 +16,11 @@ struct ChainSegment {
   // It follows another spool's segment closely, and no link or seamless cut records where. See UnrecordedJoin.
   bool is_join_unrecorded = false;
   Duration lag{};  // After an exact join: its time of a payload minus the previous segment's.
+  // Set if the previous segment's epoch goes on with copies of its packets. That one was on the air until then, by its
+  // own clock.
+  std::optional<WallTime> takeover_time;
+  // No link names the packets from here on, so only the epoch's air time tells whether subscribers got them.
+  Sequence linked_end = kEndOfSequences;
 };
 
 // What has been recorded about the stream of a side range, compared with the chain's at that time.
@@ -46,6 +51,9 @@ struct EpochChain {
   std::vector<ChainSegment> segments;  // In the order of the feed.
   std::vector<SideRange> side_ranges;  // In the order of their precedence in a break.
 };
+
+// True if subscribers got `record`, which is in `segment` of `epoch`.
+bool has_aired(const ChainSegment& segment, const MergedEpoch& epoch, const PacketRecord& record);
 
 // `timeline` is that of `epochs`, which has only one feed.
 EpochChain build_epoch_chain(const MergedEpochs& epochs, const EpochTimeline& timeline);

@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "core/feed/reference_clock.h"
+#include "archive/replay/replay_packet.h"
 
 namespace feedrelay {
 namespace {
-
-// Two publishers whose clocks the nodes accept differ by no more.
-constexpr Duration kMaxClockDifference = 2 * ReferenceClock::kTolerance;
 
 // Keeps the sum of a long succession's shifts from overflowing.
 Duration limit_shift(Duration shift) {
@@ -71,7 +68,23 @@ std::optional<EpochLink> EpochTimeline::derive_link(EpochId id) const {
     link = {.epoch = id, .join = EpochJoin::kEstimated};
   if (link && link->parent && link->parent->epoch == id) link->parent.reset();
   if (link) link->clock_offset = limit_shift(link->clock_offset);
+  if (link && is_position_a_lower_bound(epoch, *link))
+    link->parent->end = std::max(link->parent->end, entries_.at(link->parent->epoch).epoch->published.end);
   return link;
+}
+
+// Without a cut or a comparison of payloads, a link names the last packet that its publisher knew of. That may be the
+// first one of the epoch, if it was stored before a power loss. A parent that had ended is continued after all of its
+// packets, unless the child may begin with copies of the last ones.
+bool EpochTimeline::is_position_a_lower_bound(const MergedEpoch& child, const EpochLink& link) const {
+  if (!link.parent || !entries_.contains(link.parent->epoch) || link.join == EpochJoin::kExact ||
+      child.knowledge.air_time.get_cut())
+    return false;
+  const MergedEpoch& parent = *entries_.at(link.parent->epoch).epoch;
+  const std::optional<EpochMarks>& marks = parent.knowledge.marks;
+  const bool is_same_spool = child.knowledge.marks->predecessor == link.parent->epoch ||
+                             (link.spool_id != 0 && marks && marks->link && marks->link->spool_id == link.spool_id);
+  return is_same_spool || parent.last_time + kMaxInputLag < child.first_time - link.clock_offset;
 }
 
 // Each epoch follows the clock of the one that lasts longest among those that start before it.
@@ -88,6 +101,7 @@ void EpochTimeline::compare_clocks() {
     if (reference != nullptr && entry.epoch->first_time <= reference->epoch->last_time + kMaxClockDifference) {
       const Duration difference = reference->epoch->knowledge.marks->compare_clock(*marks);
       entry.shift = limit_shift(reference->shift + std::clamp(difference, -kMaxClockDifference, kMaxClockDifference));
+      entry.clock_shift = entry.shift;
     }
     if (reference == nullptr || entry.epoch->last_time > reference->epoch->last_time) reference = &entry;
   }

@@ -7,11 +7,14 @@
 #include <set>
 
 #include "archive/replay/merged_epoch.h"
+#include "core/feed/reference_clock.h"
 
 namespace feedrelay {
 
 // An input that has no packet for longer may have had a dropout.
 inline constexpr Duration kMaxSeamlessPause = 500ms;
+// Two publishers whose clocks the nodes accept differ by no more.
+inline constexpr Duration kMaxClockDifference = 2 * ReferenceClock::kTolerance;
 
 class EpochTimeline {
  public:
@@ -22,6 +25,8 @@ class EpochTimeline {
   const std::optional<EpochLink>& get_link(EpochId epoch) const { return entries_.at(epoch).link; }
   // Add it to the epoch's timestamps.
   Duration get_shift(EpochId epoch) const { return entries_.at(epoch).shift; }
+  // The part of the shift that the comparison of the clocks has found.
+  Duration get_clock_shift(EpochId epoch) const { return entries_.at(epoch).clock_shift; }
   // All four are shifted.
   WallTime get_start_time(EpochId epoch) const { return entries_.at(epoch).get_start_time(); }
   WallTime get_end_time(EpochId epoch) const { return entries_.at(epoch).get_end_time(); }
@@ -48,6 +53,7 @@ class EpochTimeline {
     const MergedEpoch* epoch = nullptr;
     std::optional<EpochLink> link;
     Duration shift{};
+    Duration clock_shift{};
     size_t rank = 0;
     std::vector<EpochId> successors;       // Its children, and those that name it as their predecessor.
     std::optional<WallTime> previous_end;  // Shifted.
@@ -59,6 +65,7 @@ class EpochTimeline {
   };
 
   std::optional<EpochLink> derive_link(EpochId id) const;
+  bool is_position_a_lower_bound(const MergedEpoch& child, const EpochLink& link) const;
   void compare_clocks();
   void link_successors();
   std::vector<EpochId> sort_successors_first() const;

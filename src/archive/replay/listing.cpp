@@ -10,10 +10,6 @@
 namespace feedrelay {
 namespace {
 
-// A step of the clock, or a restart, that interrupts the stream for longer leaves nothing that needs an earlier
-// keyframe.
-constexpr Duration kMaxStreamPause = 500ms;
-
 // Archives locate a time only among the packets that they know.
 void narrow_boundary(WallTime time, const MergedEpoch& epoch, TimeBoundary& boundary) {
   if (epoch.published.is_empty()) return;
@@ -21,57 +17,6 @@ void narrow_boundary(WallTime time, const MergedEpoch& epoch, TimeBoundary& boun
   const std::optional<EpochMarks>& marks = epoch.knowledge.marks;
   if (marks && marks->first_timestamp && epoch.first_time >= time && !epoch.starts_before_grant)
     boundary.merge({.later_begin = epoch.published.begin});
-}
-
-// The epoch whose stream `stream` continues without a keyframe.
-std::optional<StreamKey> find_continued_epoch(const MergedEpochs& epochs, const EpochTimeline& timeline,
-                                              const StreamKey& stream) {
-  const StreamKnowledge& knowledge = epochs.at(stream).knowledge;
-  const std::optional<EpochCut>& cut = knowledge.air_time.get_cut();
-  const bool is_seamless = cut && cut->is_seamless;
-  const std::optional<EpochId> id = is_seamless       ? cut->epoch
-                                    : knowledge.marks ? knowledge.marks->predecessor
-                                                      : std::nullopt;
-  if (!id || !epochs.contains({stream.feed, *id})) return {};
-  if (!is_seamless && timeline.get_start_time(stream.epoch) > timeline.get_end_time(*id) + kMaxStreamPause) return {};
-  return StreamKey{stream.feed, *id};
-}
-
-// Archives search for the keyframe within each epoch. Returns the epochs that are selected from an earlier one's
-// keyframe on, and moves their `keyframe` to the first such packet.
-std::set<StreamKey> extend_to_keyframe(const Selection& selection, const EpochTimeline& timeline,
-                                       MergedEpochs& epochs) {
-  std::set<StreamKey> extended;
-  std::set<StreamKey> visited;
-  const auto has_deletion_before_start = [&](const StreamKey& stream) {
-    const MergedEpoch& epoch = epochs.at(stream);
-    const std::optional<SequenceRange> deleted = epoch.knowledge.deleted.find_next(epoch.keyframe.value_or(0));
-    return deleted && deleted->begin < epoch.from.later_begin;
-  };
-  const auto is_selected = [&](const MergedEpoch& epoch) { return epoch.last_time >= *selection.from; };
-  for (const auto& [stream, epoch] : epochs) {
-    // The replaced epoch's keyframe is not the last one that aired.
-    const std::optional<EpochCut>& cut = epoch.knowledge.air_time.get_cut();
-    if (cut && epoch.keyframe && is_selected(epoch) && epochs.contains({stream.feed, cut->epoch})) {
-      epochs.at({stream.feed, cut->epoch}).keyframe.reset();
-      visited.insert({stream.feed, cut->epoch});
-    }
-  }
-  for (const auto& [stream, epoch] : epochs) {
-    if (epoch.keyframe || !is_selected(epoch) || epoch.first_time > *selection.from + kMaxStreamPause) continue;
-    std::vector<StreamKey> chain;
-    std::optional<StreamKey> next = stream;
-    for (; next && !epochs.at(*next).keyframe && visited.insert(*next).second;
-         next = find_continued_epoch(epochs, timeline, *next)) {
-      chain.push_back(*next);
-    }
-    if (!next || !epochs.at(*next).keyframe) continue;
-    if (has_deletion_before_start(*next) || std::ranges::any_of(chain, has_deletion_before_start)) continue;
-    for (const StreamKey& later : chain) epochs.at(later).keyframe = epochs.at(later).published.begin;
-    extended.insert(chain.begin(), chain.end());
-    extended.insert(*next);
-  }
-  return extended;
 }
 
 // Applies all conditions, except that the range is not cut at the boundaries of the times.
@@ -83,7 +28,7 @@ SequenceRange select_sequences(const Selection& selection, const MergedEpoch& ep
   const WallTime first_time = knowledge.known.is_empty() ? epoch.first_time : knowledge.first_timestamp;
   if (range.is_empty() || (selection.to && first_time >= *selection.to)) return {};
   if (selection.from && (includes_tail ? epoch.last_time : knowledge.last_timestamp) < *selection.from) return {};
-  if (range.end <= epoch.from.earlier_end && (selection.from || !epoch.keyframe)) return {};
+  if (range.end <= epoch.from.earlier_end) return {};
   // A start that never reached the archives is a gap. One that an operator deleted is not.
   const Sequence start = std::min(range.begin, epoch.published.begin);
   range.begin = std::max(start, knowledge.deleted.get_intersection({{start, range.begin}}).get_bounds().end);
@@ -122,29 +67,6 @@ RangeSet find_undecided_unsaved(const MergedEpoch& epoch) {
   return undecided.get_difference(epoch.knowledge.known).get_difference(epoch.knowledge.deleted);
 }
 
-RecordedEpoch describe_epoch(const StreamKey& stream, const MergedEpoch& epoch, SequenceRange sequences) {
-  const auto get_timestamp = [&](Sequence sequence, WallTime bound) {
-    const auto found = epoch.timestamps.find(sequence);
-    return found == epoch.timestamps.end() ? bound : found->second;
-  };
-  const SequenceRange bounds = epoch.get_undeleted().get_bounds();
-  const SequenceRange range =
-      intersect_ranges(sequences, {epoch.keyframe.value_or(epoch.from.earlier_end), epoch.to.later_begin});
-  return {.feed = stream.feed,
-          .epoch = stream.epoch,
-          .first_timestamp =
-              bounds.is_empty() ? epoch.first_time : get_timestamp(bounds.begin, epoch.knowledge.first_timestamp),
-          .last_timestamp =
-              bounds.is_empty() ? epoch.last_time : get_timestamp(bounds.end - 1, epoch.knowledge.last_timestamp),
-          .is_recording = epoch.save_lag && !(epoch.knowledge.marks && epoch.knowledge.marks->has_ended),
-          .range = range,
-          .missing = RangeSet{range}.get_difference(epoch.held).get_difference(epoch.withheld).get_ranges(),
-          .certain_range =
-              intersect_ranges(sequences, {epoch.keyframe.value_or(epoch.from.later_begin), epoch.to.earlier_end}),
-          .is_time_unconfirmed = epoch.knowledge.marks && epoch.knowledge.marks->latest_end_time,
-          .withheld = epoch.withheld.get_intersection({range})};
-}
-
 void add_unconfirmed_epoch(const Selection& selection, const StreamKey& stream, const MergedEpoch& epoch,
                            Listing& listing) {
   const std::optional<WallTime> end_time =
@@ -162,7 +84,9 @@ void add_epoch(const Selection& selection, const StreamKey& stream, const Merged
     listing.problems.push_back(fmt::format("cannot locate the time range in epoch {} of feed {}: {}",
                                            static_cast<uint64_t>(stream.epoch), stream.feed, problem));
   }
-  RecordedEpoch recorded = describe_epoch(stream, epoch, sequences);
+  RecordedEpoch recorded =
+      describe_epoch(stream, epoch, intersect_ranges(sequences, {epoch.from.earlier_end, epoch.to.later_begin}),
+                     intersect_ranges(sequences, {epoch.from.later_begin, epoch.to.earlier_end}));
   if (recorded.range.is_empty()) return;
   listing.lacks_known_packets |=
       !epoch.get_undeleted().get_intersection({recorded.range}).get_difference(epoch.held).is_empty();
@@ -170,6 +94,21 @@ void add_epoch(const Selection& selection, const StreamKey& stream, const Merged
 }
 
 }  // namespace
+
+RecordedEpoch describe_epoch(const StreamKey& stream, const MergedEpoch& epoch, SequenceRange range,
+                             SequenceRange certain_range) {
+  const auto [first_timestamp, last_timestamp] = epoch.get_undeleted_times();
+  return {.feed = stream.feed,
+          .epoch = stream.epoch,
+          .first_timestamp = first_timestamp,
+          .last_timestamp = last_timestamp,
+          .is_recording = epoch.save_lag && !(epoch.knowledge.marks && epoch.knowledge.marks->has_ended),
+          .range = range,
+          .missing = RangeSet{range}.get_difference(epoch.held).get_difference(epoch.withheld).get_ranges(),
+          .certain_range = certain_range,
+          .is_time_unconfirmed = epoch.knowledge.marks && epoch.knowledge.marks->latest_end_time,
+          .withheld = epoch.withheld.get_intersection({range})};
+}
 
 std::vector<std::string> find_quorum_problems(const ListReplies& replies) {
   if (replies.empty()) return {"no archive is reachable"};
@@ -203,12 +142,6 @@ Listing compute_listing(const Selection& selection, const ListReplies& replies, 
     if (granted.from) narrow_boundary(*granted.from, epoch, epoch.from);
     if (granted.to) narrow_boundary(*granted.to, epoch, epoch.to);
   }
-  std::set<StreamKey> extended;
-  if (selection.starts_at_keyframe && selection.from && !selection.epoch && timelines.contains(selection.feed))
-    extended = extend_to_keyframe(selection, timelines.at(selection.feed), epochs);
-  Selection from_keyframe = selection;
-  from_keyframe.from.reset();
-
   for (const auto& [stream, epoch] : epochs) {
     if (selection.epoch && stream.epoch != *selection.epoch) continue;
     const EpochTimeline& timeline = timelines.at(stream.feed);
@@ -224,7 +157,7 @@ Listing compute_listing(const Selection& selection, const ListReplies& replies, 
     const bool includes_tail = selection.to || purpose == SurveyPurpose::kDeletion ||
                                (!selection.epoch && timeline.has_later_epoch(stream.epoch));
     const size_t problem_count = listing.problems.size();
-    add_epoch(extended.contains(stream) ? from_keyframe : selection, stream, epoch, includes_tail, listing);
+    add_epoch(selection, stream, epoch, includes_tail, listing);
     if (purpose == SurveyPurpose::kDeletion && selection.feed.empty() && listing.problems.size() > problem_count) {
       listing.problems.pop_back();
       listing.unresolved_feeds.insert(stream.feed);

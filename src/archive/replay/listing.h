@@ -14,8 +14,13 @@ enum class SurveyPurpose : uint8_t { kReplay, kDeletion };
 // a description of each such archive if there are more, or if none has replied.
 std::vector<std::string> find_quorum_problems(const ListReplies& replies);
 
-// The epochs that have selected packets. `not_before` is from the client's grant.
+// The epochs that have packets with selected timestamps, which ChainSelection extends. `not_before` is from the
+// client's grant.
 Listing compute_listing(const Selection& selection, const ListReplies& replies,
                         SurveyPurpose purpose = SurveyPurpose::kReplay, WallTime not_before = {});
+
+// The arguments are as in RecordedEpoch.
+RecordedEpoch describe_epoch(const StreamKey& stream, const MergedEpoch& epoch, SequenceRange range,
+                             SequenceRange certain_range);
 
 }  // namespace feedrelay

@@ -47,6 +47,17 @@ RangeSet MergedEpoch::get_unstored_tail() const {
   return RangeSet{intersect_ranges(published, {begin, kEndOfSequences})}.get_difference(knowledge.deleted);
 }
 
+std::pair<WallTime, WallTime> MergedEpoch::get_undeleted_times() const {
+  const SequenceRange bounds = get_undeleted().get_bounds();
+  if (bounds.is_empty()) return {first_time, last_time};
+  const auto get_timestamp = [&](Sequence sequence, WallTime bound) {
+    const auto found = timestamps.find(sequence);
+    return found == timestamps.end() ? bound : found->second;
+  };
+  return {get_timestamp(bounds.begin, knowledge.first_timestamp),
+          get_timestamp(bounds.end - 1, knowledge.last_timestamp)};
+}
+
 std::pair<WallTime, WallTime> MergedEpoch::find_time_bounds(SequenceRange packets) const {
   const auto earlier = range_borders.lower_bound(packets.begin);
   const auto later = range_borders.lower_bound(packets.end);
@@ -85,6 +96,13 @@ MergedEpochs merge_replies(const ListReplies& replies) {
         std::max(epoch.last_time, std::min(child.first_time - offset, WallTime{kNever.time_since_epoch()}));
   }
   return epochs;
+}
+
+MergedEpochs extract_feed(MergedEpochs& epochs, const std::string& feed) {
+  MergedEpochs extracted;
+  for (auto next = epochs.lower_bound({feed}); next != epochs.end() && next->first.feed == feed;)
+    extracted.insert(epochs.extract(next++));
+  return extracted;
 }
 
 std::vector<StandbyRun> list_open_standby_runs(const ListReplies& replies) {

@@ -34,6 +34,8 @@ struct MergedEpoch {
   bool is_deleted() const { return RangeSet{published}.get_difference(knowledge.deleted).is_empty(); }
   // The published packets after the last one that an archive has ever held. They may be in a spool.
   RangeSet get_unstored_tail() const;
+  // Of the first and the last packet that is not deleted.
+  std::pair<WallTime, WallTime> get_undeleted_times() const;
   // Bounds of the timestamps of `packets`.
   std::pair<WallTime, WallTime> find_time_bounds(SequenceRange packets) const;
 };
@@ -41,6 +43,8 @@ struct MergedEpoch {
 using MergedEpochs = std::map<StreamKey, MergedEpoch>;
 
 MergedEpochs merge_replies(const ListReplies& replies);
+// Moves the epochs of `feed` out of `epochs`.
+MergedEpochs extract_feed(MergedEpochs& epochs, const std::string& feed);
 // Those that no archive knows to have ended.
 std::vector<StandbyRun> list_open_standby_runs(const ListReplies& replies);
 

@@ -6,7 +6,7 @@ namespace feedrelay {
 namespace {
 
 constexpr Duration kListInterval = 300ms;
-// Long enough for a time range that ends now to be saved. One that ends later is not waited for.
+// Long enough for a time range that has just ended to be saved.
 constexpr Duration kMaxGrowthWait = 5s;
 // A publisher that stopped this recently may be restarting, and is then about to report the end of its last epoch.
 constexpr Duration kMaxRestartTime = 10s;
@@ -34,11 +34,32 @@ void RecordingSurvey::process_messages(Instant now) {
   if (!listing_) update_listing(now);
 }
 
+void RecordingSurvey::restart(Instant now, Selection selection) {
+  selection_ = std::move(selection);
+  listing_.reset();
+  listed_version_.reset();
+  start_time_ = now;
+  for (SurveyedArchive& archive : archives_) {
+    archive.is_reply_outdated = true;
+    archive.is_request_outdated = archive.request_time == kNever;
+    if (!archive.is_request_outdated) archive.request_time = now;
+  }
+}
+
+// One wrong clock does not decide it.
+WallTime RecordingSurvey::estimate_wall_time(Instant now) const {
+  std::vector<WallTime> times{environment_.get_wall_time(now)};
+  for (const auto& [name, reply] : replies_) times.push_back(reply.wall_time);
+  std::ranges::sort(times);
+  return times.size() == 2 ? replies_.begin()->second.wall_time : times[times.size() / 2];
+}
+
 void RecordingSurvey::process_archive(Instant now, size_t archive_index) {
   SurveyedArchive& archive = archives_[archive_index];
   if (archive.link.replace_closed_channel(now, endpoint_)) {
     archive.request_time = kLongAgo;
     archive.received_part_count = 0;
+    archive.is_request_outdated = false;
     ++reply_version_;
     if (replies_.erase(archive.link.get_name()) > 0) callbacks_.on_disconnect(now, archive_index);
   }
@@ -70,7 +91,8 @@ void RecordingSurvey::add_reply_part(Instant now, SurveyedArchive& archive, List
   archive.received_part_count = 0;
   replies_[archive.link.get_name()] = std::exchange(reply, {});
   ++reply_version_;
-  archive.request_time = now + kListInterval;
+  archive.is_reply_outdated = std::exchange(archive.is_request_outdated, false);
+  archive.request_time = archive.is_reply_outdated ? now : now + kListInterval;
 }
 
 // Keeps the replies with the earliest period that has recordings. An archive that lacks a recording or an amendment is
@@ -93,6 +115,13 @@ GrantedPeriod RecordingSurvey::select_period() {
 
 void RecordingSurvey::update_listing(Instant now) {
   const Duration waited = now - *start_time_;
+  const auto is_outdated = [&](const SurveyedArchive& archive) {
+    return archive.is_reply_outdated && replies_.contains(archive.link.get_name());
+  };
+  if (waited < std::min(timeout_, kMaxReplyWait) && std::ranges::any_of(archives_, is_outdated)) return;
+  for (const SurveyedArchive& archive : archives_) {
+    if (archive.is_reply_outdated) reply_version_ += replies_.erase(archive.link.get_name());
+  }
   if (std::exchange(listed_version_, reply_version_) != reply_version_) {
     const GrantedPeriod period = select_period();
     Selection selection = selection_;
@@ -102,7 +131,7 @@ void RecordingSurvey::update_listing(Instant now) {
     newest_listing_.next_rights_start = period.next_start;
   }
   Listing& listing = newest_listing_;
-  const bool awaits_growth = waited < kMaxGrowthWait && may_settle(listing);
+  const bool awaits_growth = may_settle(now, listing);
   const bool awaits_replies =
       waited < kMaxReplyWait &&
       (((purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) && replies_.size() < archives_.size()) ||
@@ -126,12 +155,17 @@ bool RecordingSurvey::lacks_recent_offer() const {
 }
 
 // This host's clock may be wrong, so the archives' clocks tell what is recent.
-bool RecordingSurvey::may_settle(const Listing& listing) const {
-  if (purpose_ == SurveyPurpose::kDeletion && !listing.unsaved_boundary.empty()) return true;
+bool RecordingSurvey::may_settle(Instant now, const Listing& listing) const {
+  const Duration waited = now - *start_time_;
+  if (purpose_ == SurveyPurpose::kDeletion && !listing.unsaved_boundary.empty() && waited < kMaxGrowthWait) return true;
   return !listing.doubts.empty() && std::ranges::any_of(replies_, [&](const auto& entry) {
     const WallTime wall_time = entry.second.wall_time;
-    return (listing.is_still_growing || listing.last_doubt_time > wall_time - kMaxRestartTime) &&
-           (!selection_.to || *selection_.to < wall_time + kMaxGrowthWait);
+    const WallTime end_time = selection_.to.value_or(WallTime{});
+    // A deletion keeps what is published after the command, so it does not wait for a later end.
+    const bool awaits_end = purpose_ == SurveyPurpose::kReplay && listing.is_still_growing &&
+                            end_time < wall_time + (timeout_ - waited) && end_time > wall_time - kMaxGrowthWait;
+    return awaits_end || (waited < kMaxGrowthWait && end_time < wall_time + kMaxGrowthWait &&
+                          (listing.is_still_growing || listing.last_doubt_time > wall_time - kMaxRestartTime));
   });
 }
 

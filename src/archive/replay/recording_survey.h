@@ -25,15 +25,19 @@ class RecordingSurvey {
   // Call the first before using the survey, and the second after.
   void process_messages(Instant now);
   Instant poll(Instant now);
+  // Discards the listing, and starts one of `selection`, which has the same feed. The timeout starts again.
+  void restart(Instant now, Selection selection);
   // Closes all channels. The survey then does nothing more.
   void close();
 
-  // Set once the archives vouch for it, or the timeout has passed. It does not change afterwards.
+  // Set once the archives vouch for it, or the timeout has passed. Only restart changes it.
   const std::optional<Listing>& get_listing() const { return listing_; }
   // Set if an archive refused the request, or none accepts the certificate.
   const std::optional<std::string>& get_refusal() const { return refusal_; }
   // The newest reply on each open channel.
   ListReplies& get_replies() { return replies_; }
+  // The median of the archives' clocks at their replies, and this host's.
+  WallTime estimate_wall_time(Instant now) const;
   // Rises with every change of the replies.
   uint64_t get_reply_version() const { return reply_version_; }
   size_t get_archive_count() const { return archives_.size(); }
@@ -46,6 +50,8 @@ class RecordingSurvey {
     Instant request_time = kLongAgo;  // kNever while a request is outstanding.
     ListReply partial_reply{};
     uint64_t received_part_count = 0;
+    bool is_request_outdated = false;  // It is from before a restart.
+    bool is_reply_outdated = false;
   };
 
   void process_archive(Instant now, size_t archive_index);
@@ -53,10 +59,10 @@ class RecordingSurvey {
   GrantedPeriod select_period();
   void update_listing(Instant now);
   bool lacks_recent_offer() const;
-  bool may_settle(const Listing& listing) const;
+  bool may_settle(Instant now, const Listing& listing) const;
 
   const Environment environment_;
-  const Selection selection_;
+  Selection selection_;
   const Duration timeout_;
   const SurveyPurpose purpose_;
   const Callbacks callbacks_;

@@ -7,11 +7,11 @@
 namespace feedrelay {
 namespace {
 
-// The first quarter of a window is decided, so that each decision sees kMaxInputLag ahead.
+// Between two copies of a payload, with the jitter of their inputs.
+constexpr Duration kMaxCopyDistance = kMaxInputLag + kMaxPause;
+// The first quarter of a window is decided, so that each decision sees that far ahead.
 constexpr int kStepsPerWindow = 4;
-constexpr Duration kWindowSpan = kMaxInputLag * kStepsPerWindow / (kStepsPerWindow - 1);
-// Of all windows together: 173 MB, and kWindowSpan of two inputs of 17 Mbit/s.
-constexpr size_t kMaxPacketCount = size_t{1} << 17;
+constexpr Duration kWindowSpan = kMaxCopyDistance * kStepsPerWindow / (kStepsPerWindow - 1);
 constexpr WallTime kEndOfTime = WallTime::max();
 
 bool is_same_packet(const ReplayPacket& left, const ReplayPacket& right) {
@@ -29,8 +29,11 @@ size_t find_aligned_count(ReplayPackets output, size_t count) {
 
 }  // namespace
 
-ReplayAssembler::ReplayAssembler(const ReplayParts& parts)
-    : parts_(parts), has_part_ended_(parts.size()), previous_indexes_(parts.size()) {
+ReplayAssembler::ReplayAssembler(const ReplayParts& parts, size_t max_packet_count)
+    : parts_(parts),
+      max_packet_count_(max_packet_count),
+      has_part_ended_(parts.size()),
+      previous_indexes_(parts.size()) {
   std::map<EpochId, size_t> last_indexes;
   for (size_t index = 0; index < parts.size(); ++index) {
     parts[index].side ? waiting_indexes_.push_back(index) : void(++segment_count_);
@@ -149,7 +152,7 @@ std::optional<size_t> ReplayAssembler::prepare_steps() {
   start_time = std::max(start_time, decided_time_);
   const WallTime horizon = start_time == kEndOfTime ? kEndOfTime : start_time + kWindowSpan;
   const WallTime read_time = shortest != nullptr ? shortest->get_last_time() : kEndOfTime;
-  const bool is_full = packet_count >= kMaxPacketCount;
+  const bool is_full = packet_count >= max_packet_count_;
   if (open_side_range(is_full ? std::min(horizon, read_time) : horizon) || pass_chain_packets()) return {};
   if (read_time <= horizon && !is_full) return shortest->part_index;
   const Duration span = std::max(std::min(horizon, read_time) - start_time, Duration{});
@@ -177,12 +180,12 @@ bool ReplayAssembler::open_side_range(WallTime horizon) {
 // Far from any side range, the chain needs neither digests nor a window.
 bool ReplayAssembler::pass_chain_packets() {
   if (chain_.packets.empty()) return false;
-  WallTime limit = chain_.get_first_time() + kWindowSpan - kMaxInputLag;
-  for (const Window& window : sides_) limit = std::min(limit, window.get_first_time() - kMaxInputLag);
+  WallTime limit = chain_.get_first_time() + kWindowSpan - kMaxCopyDistance;
+  for (const Window& window : sides_) limit = std::min(limit, window.get_first_time() - kMaxCopyDistance);
   const auto last = chain_.packets.end() - (chain_.has_ended ? 0 : 1);
   const auto end = std::ranges::lower_bound(chain_.packets.begin(), last, limit, {}, &ReplayPacket::time);
   if (end == chain_.packets.begin()) return false;
-  for (auto packet = chain_.packets.begin(); packet != end; ++packet) add_packet_step(*packet, false);
+  for (auto packet = chain_.packets.begin(); packet != end; ++packet) add_packet_step(*packet);
   for (Window& window : sides_) {
     window.state.previous_time = last_packet_->time;
     window.state.is_aligned = window.state.is_anchored = false;
@@ -232,9 +235,9 @@ void ReplayAssembler::decide_window(WallTime limit, bool is_complete) {
     if (count < early_count) limit = output[count].time;
   }
   for (const ReplayPacket& packet : output.first(count)) {
-    add_packet_step(packet, std::ranges::any_of(layers, [&](const Layer& layer) {
-                      return layer.placement.is_estimated && layer.window->part_index == packet.part_index;
-                    }));
+    const auto layer =
+        std::ranges::find(layers, packet.part_index, [](const Layer& other) { return other.window->part_index; });
+    add_packet_step(packet, layer != layers.end() ? &layer->placement : nullptr);
   }
   if (count > 0) next_packet_ = count < output.size() ? std::optional(output[count]) : std::nullopt;
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) count = commit_layer(*layer, count, limit);
@@ -266,6 +269,8 @@ size_t ReplayAssembler::commit_layer(const Layer& layer, size_t count, WallTime 
       window.packets[kept_count++] = window.packets[index];
     } else if (decision.kind == Kind::kAlternate) {
       step.kind = Step::Kind::kAlternate;
+      step.time = window.packets[index].time + window.state.offset;
+      step.is_anchored = window.state.has_offset();
       steps_.push_back(step);
     } else if (decision.kind == Kind::kDuplicate) {
       const ReplayPacket& original = layer.placement.output[decision.output_index];
@@ -281,11 +286,13 @@ size_t ReplayAssembler::commit_layer(const Layer& layer, size_t count, WallTime 
   return count - std::ranges::count(committed, window.part_index, &ReplayPacket::part_index);
 }
 
-void ReplayAssembler::add_packet_step(const ReplayPacket& packet, bool is_estimated) {
+void ReplayAssembler::add_packet_step(const ReplayPacket& packet, const Placement* placement) {
   // The previous window has seen what precedes the packet.
   const bool follows_cut =
       next_packet_ && is_same_packet(*next_packet_, packet) ? next_packet_->follows_cut : packet.follows_cut;
-  steps_.push_back({Step::Kind::kPacket, packet.part_index, packet.record, packet.time, follows_cut, is_estimated});
+  steps_.push_back({Step::Kind::kPacket, packet.part_index, packet.record, packet.time, follows_cut,
+                    placement != nullptr && placement->is_estimated,
+                    placement != nullptr && placement->state.has_offset()});
   last_packet_ = packet;
 }
 

@@ -18,18 +18,21 @@ class ReplayAssembler {
     Kind kind = Kind::kDone;
     size_t part_index = 0;
     PacketRecord record;  // Its payload is valid until the next take_step.
-    // Of kPacket, as in ReplayPacket.
-    WallTime time;
+    WallTime time;        // Of kPacket, as in ReplayPacket. Of kAlternate, an estimate of it.
     bool follows_cut = false;
     bool is_estimated = false;  // As in Placement.
+    bool is_anchored = false;   // A link or a common payload has related its side range's time to the chain's.
     AlternateReason reason = AlternateReason::kOtherStream;
     // Of kDuplicate: the packet that a kPacket returns in its place.
     size_t original_part_index = 0;
     Sequence original_sequence = 0;
   };
 
-  // `parts` outlives the assembler.
-  explicit ReplayAssembler(const ReplayParts& parts);
+  // Of all windows together: 173 MB, and the 40 s of a window of two inputs of 17 Mbit/s.
+  static constexpr size_t kMaxPacketCount = size_t{1} << 17;
+
+  // `parts` outlives the assembler. Windows that would exceed `max_packet_count` are shorter.
+  explicit ReplayAssembler(const ReplayParts& parts, size_t max_packet_count = kMaxPacketCount);
 
   // After kInputNeeded, call add_run or end_part before it can go on.
   Step take_step();
@@ -69,9 +72,11 @@ class ReplayAssembler {
   PlacementInput make_input(ReplayPackets chain, const Window& window) const;
   // Returns how many of the first `count` packets of the layer's output are its chain's.
   size_t commit_layer(const Layer& layer, size_t count, WallTime limit);
-  void add_packet_step(const ReplayPacket& packet, bool is_estimated);
+  // `placement` is that of the packet's side range, if it has one.
+  void add_packet_step(const ReplayPacket& packet, const Placement* placement = nullptr);
 
   const ReplayParts& parts_;
+  const size_t max_packet_count_;
   size_t segment_count_ = 0;
   Window chain_;
   std::optional<UnrecordedJoin> join_;  // Before the segment that is being read, or before the next one.

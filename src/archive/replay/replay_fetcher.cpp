@@ -36,6 +36,7 @@ Duration measure_span(const std::vector<PacketRun>& runs) {
 RangeSet ReplayFetcher::Reader::find_holes() const {
   RangeSet holes = missing;
   for (const Supply& supply : supplies) {
+    if (supply.is_stalled) continue;
     holes.remove(supply.held.get_difference(supply.failed));
     holes.remove(supply.requested.get_difference(supply.failed));
   }
@@ -51,7 +52,9 @@ ReplayFetcher::ReplayFetcher(RecordingSurvey& survey, Duration timeout, HoleDead
   std::iota(preference_.begin(), preference_.end(), 0);
 }
 
-ReplayFetcher::Item ReplayFetcher::take_item(Instant now, const StreamKey& stream, const RangeSet& packets) {
+ReplayFetcher::Item ReplayFetcher::take_item(Instant now, const StreamKey& stream, const RangeSet& packets,
+                                             SequenceRange awaited) {
+  if (!change_time_) change_time_ = now;
   read_listings(now);
   const auto [entry, is_new] = readers_.try_emplace({stream, packets.get_bounds().begin});
   Reader& reader = entry->second;
@@ -65,7 +68,7 @@ ReplayFetcher::Item ReplayFetcher::take_item(Instant now, const StreamKey& strea
     return End{};
   }
   if (reader.ready.empty() || reader.ready.begin()->first > reader.remaining.get_bounds().begin)
-    return take_hole(now, stream, reader);
+    return take_hole(now, stream, reader, awaited);
   PacketRun run = std::move(reader.ready.extract(reader.ready.begin()).mapped());
   reader.remaining.remove(run.get_range());
   return run;
@@ -86,7 +89,8 @@ bool ReplayFetcher::is_unavailable(const StreamKey& stream, Sequence sequence) c
   return limits.deleted.contains(sequence) || limits.withheld.contains(sequence);
 }
 
-ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& stream, Reader& reader) {
+ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& stream, Reader& reader,
+                                             SequenceRange awaited) {
   const Sequence begin = reader.remaining.get_bounds().begin;
   const StreamLimits& limits = get_limits(stream);
   const bool is_final = is_unavailable(stream, begin);
@@ -94,21 +98,32 @@ ReplayFetcher::Item ReplayFetcher::take_hole(Instant now, const StreamKey& strea
       is_final ? reader.missing.get_intersection(is_deleted(stream, begin) ? limits.deleted : limits.withheld)
                : reader.find_holes();
   if (!holes.contains(begin)) return Wait{kNever};
-  const bool may_be_filled = reader.is_recording || survey_.get_replies().size() < sources_.size() ||
-                             std::ranges::any_of(reader.supplies, [&](const Supply& supply) {
-                               return supply.held.contains(begin) || supply.requested.contains(begin);
-                             });
-  Instant deadline = may_be_filled ? reader.change_time + timeout_ : kLongAgo;
-  if (get_hole_deadline_) {
-    const auto next = reader.ready.find(holes.find_next(begin)->end);
-    deadline = get_hole_deadline_(next != reader.ready.end() ? std::optional((*next->second.begin()).timestamp)
-                                                             : std::nullopt);
-  }
-  if (!is_final && now < deadline) return Wait{deadline};
-  const SequenceRange gap = *holes.find_next(begin);
+  SequenceRange gap = *holes.find_next(begin);
+  if (begin < awaited.begin) gap.end = std::min(gap.end, awaited.begin);
+  if (const Instant deadline = is_final ? kLongAgo : get_hole_deadline(stream, reader, gap, awaited); now < deadline)
+    return Wait{deadline};
+  if (!is_final && !get_hole_deadline_ && awaited.contains(begin)) limits_[stream].timed_out.add(gap);
   reader.remaining.remove(gap);
   reader.missing.remove(gap);
   return Gap{gap};
+}
+
+Instant ReplayFetcher::get_hole_deadline(const StreamKey& stream, const Reader& reader, SequenceRange hole,
+                                         SequenceRange awaited) const {
+  if (get_hole_deadline_) {
+    const auto next = reader.ready.find(hole.end);
+    return get_hole_deadline_(next != reader.ready.end() ? std::optional((*next->second.begin()).timestamp)
+                                                         : std::nullopt);
+  }
+  const auto has_declined = [&](const Supply& supply) { return supply.failed.contains(hole.begin); };
+  if (RangeSet{hole}.get_difference(get_limits(stream).timed_out).is_empty() ||
+      (!awaited.contains(hole.begin) && std::ranges::any_of(reader.supplies, has_declined)))
+    return kLongAgo;
+  const auto may_supply = [&](const Supply& supply) {
+    return !supply.is_stalled && (supply.held.contains(hole.begin) || supply.requested.contains(hole.begin));
+  };
+  if (reader.is_recording || std::ranges::any_of(reader.supplies, may_supply)) return reader.change_time + timeout_;
+  return survey_.get_replies().size() < sources_.size() ? *change_time_ + timeout_ : kLongAgo;
 }
 
 void ReplayFetcher::read_listings(Instant now) {
@@ -130,6 +145,8 @@ void ReplayFetcher::read_listings(Instant now, const StreamKey& stream, Reader& 
   for (size_t index = 0; index < sources_.size(); ++index) {
     Supply& supply = reader.supplies[index];
     supply.held.clear();
+    // An archive whose disk hangs still lists its packets, and would be waited for forever.
+    supply.is_stalled = sources_[index].stalled_time >= timeout_;
     const auto reply = survey_.get_replies().find(survey_.get_link(index).get_name());
     if (reply == survey_.get_replies().end()) continue;
     const std::vector<ListedStream>& streams = reply->second.streams;
@@ -137,14 +154,12 @@ void ReplayFetcher::read_listings(Instant now, const StreamKey& stream, Reader& 
         streams, stream, [](const ListedStream& other) -> const StreamKey& { return other.summary.stream; });
     if (listed == streams.end()) continue;
     reader.is_recording |= listed->save_lag.has_value();
-    // An archive whose disk hangs still lists its packets, and would be asked for them forever.
-    if (sources_[index].stalled_time >= timeout_) continue;
     supply.held = listed->summary.held;
     supply.held.remove(get_limits(stream).deleted);
     supply.held.remove(get_limits(stream).withheld);
   }
   const uint64_t hole_size = reader.find_holes().count_members();
-  if (hole_size < std::exchange(reader.hole_size, hole_size)) reader.change_time = now;
+  if (hole_size < std::exchange(reader.hole_size, hole_size)) change_time_ = reader.change_time = now;
 }
 
 void ReplayFetcher::process_reply(Instant now, size_t archive_index, Bytes message) {
@@ -193,9 +208,11 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, Reader& reader
 void ReplayFetcher::cancel_requests(Instant now, size_t archive_index) {
   sources_[archive_index].client.cancel_requests();
   sources_[archive_index].idle_start.reset();
+  const bool is_stalled = sources_[archive_index].stalled_time > timeout_;
+  if (!is_stalled) change_time_ = now;
   for (auto& [key, reader] : readers_) {
     reader.supplies[archive_index] = {};
-    reader.change_time = now;
+    if (!is_stalled) reader.change_time = now;
   }
 }
 
@@ -234,7 +251,8 @@ void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader
   RangeSet unassigned = reader.missing;
   if (now < reader.retry_time) unassigned.remove(SequenceRange{reader.withheld_begin, kEndOfSequences});
   for (size_t index = 0; index < sources_.size(); ++index) {
-    if (!sources_[index].is_slow) unassigned.remove(reader.supplies[index].requested);
+    if (!sources_[index].is_slow && !reader.supplies[index].is_stalled)
+      unassigned.remove(reader.supplies[index].requested);
   }
   for (const size_t index : preference_) {
     BulkChannel* const channel = survey_.get_link(index).find_channel();
@@ -244,7 +262,7 @@ void ReplayFetcher::request_packets(Instant now, const StreamKey& stream, Reader
     RangeSet needed = unassigned.get_intersection(supply.held).get_difference(supply.requested);
     // The nearest archive keeps what it holds, even if its window is full. Another one may return what it has failed
     // to.
-    unassigned.remove(supply.held.get_difference(supply.failed));
+    if (!supply.is_stalled) unassigned.remove(supply.held.get_difference(supply.failed));
     while (!needed.is_empty() && needed.get_bounds().begin < end &&
            client.get_outstanding_count() < kMaxOutstandingFetches) {
       const SequenceRange range = client.send_request(now, *channel, stream, needed.get_ranges().front());

@@ -26,8 +26,9 @@ class ReplayFetcher {
   ReplayFetcher(RecordingSurvey& survey, Duration timeout, HoleDeadline get_hole_deadline = {});
 
   // The first call starts to fetch `packets`. After End, the next call starts again. Sets of one stream that are read
-  // at the same time have disjoint bounds.
-  Item take_item(Instant now, const StreamKey& stream, const RangeSet& packets);
+  // at the same time have disjoint bounds. Outside `awaited`, a packet that the archives decline to return is a Gap at
+  // once.
+  Item take_item(Instant now, const StreamKey& stream, const RangeSet& packets, SequenceRange awaited = kAllSequences);
   // True if any archive has ever said so, even one that has been lost since.
   bool is_deleted(const StreamKey& stream, Sequence sequence) const;
   // True if the packet is deleted or withheld.
@@ -48,11 +49,13 @@ class ReplayFetcher {
   struct Supply {
     RangeSet held;  // By its newest listing, less what it has failed to return since.
     RangeSet requested;
-    RangeSet failed;  // Listed, and yet not returned. They are requested again, and do not prolong the wait.
+    RangeSet failed;          // Listed, and yet not returned. They are requested again, and do not prolong the wait.
+    bool is_stalled = false;  // The same applies to all of its packets.
   };
   struct StreamLimits {
     RangeSet deleted;
     RangeSet withheld;
+    RangeSet timed_out;  // They are not waited for a second time.
     Sequence granted_begin = 0;
   };
   struct Reader {
@@ -79,7 +82,9 @@ class ReplayFetcher {
   const StreamLimits& get_limits(const StreamKey& stream) const;
   void read_listings(Instant now);
   void read_listings(Instant now, const StreamKey& stream, Reader& reader);
-  Item take_hole(Instant now, const StreamKey& stream, Reader& reader);
+  Item take_hole(Instant now, const StreamKey& stream, Reader& reader, SequenceRange awaited);
+  Instant get_hole_deadline(const StreamKey& stream, const Reader& reader, SequenceRange hole,
+                            SequenceRange awaited) const;
   void add_result(Instant now, size_t archive_index, Reader& reader, FetchResult result);
   void review_source(Instant now, size_t archive_index, BulkChannel& channel);
   void request_packets(Instant now, const StreamKey& stream, Reader& reader);
@@ -92,6 +97,9 @@ class ReplayFetcher {
   std::map<std::pair<StreamKey, Sequence>, Reader> readers_;  // By their first packets.
   std::map<StreamKey, StreamLimits> limits_;
   std::optional<uint64_t> reply_version_;
+  // The latest Reader::change_time that an event has set. An unreachable archive is waited for from then, for all
+  // streams together.
+  std::optional<Instant> change_time_;
 };
 
 }  // namespace feedrelay

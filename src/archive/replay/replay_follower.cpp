@@ -13,6 +13,8 @@ constexpr Duration kFetchTime = 1500ms;
 constexpr Duration kStartTime = 200ms;
 // A hole is given up this long before the next packet is due.
 constexpr Duration kHoleMargin = 500ms;
+// The start waits no longer for packets that may have its keyframe.
+constexpr Duration kMaxKeyframeWait = 5s;
 constexpr Duration kMaxLateness = 500ms;
 // Packets that are due within this interval share a wake-up.
 constexpr Duration kGranularity = 2ms;
@@ -39,6 +41,7 @@ std::optional<WallTime> find_rights_end(const ListReplies& replies, const Select
 ReplayFollower::ReplayFollower(const Environment& environment, ReplayOptions options, FollowOptions follow_options,
                                FollowListener& listener)
     : selection_(std::move(options.selection)),
+      timeout_(options.timeout),
       listener_(listener),
       survey_(environment, remove_end_time(selection_), options.archives, options.timeout, SurveyPurpose::kReplay,
               {[this](Instant now, size_t index, Bytes message) { fetcher_.process_reply(now, index, message); },
@@ -56,15 +59,18 @@ Instant ReplayFollower::poll(Instant now) {
   if (survey_.get_refusal()) finish(now, ReplayOutcome::kRefused, *survey_.get_refusal());
   if (!is_finished_ && survey_.get_listing() && !clock_offset_) start(now);
   Instant deadline = kNever;
-  if (!is_finished_ && clock_offset_) {
-    update_chain();
+  if (!is_finished_ && start_selection_) deadline = resolve_start(now);
+  if (!is_finished_ && clock_offset_ && !start_selection_) {
+    if (has_requested_end_) resolve_end(now);
+    update_chain(now);
     deadline = fetch_packets(now);
     const bool is_queue_full = queued_count_ >= kMaxQueuedCount;
     deadline = std::min(deadline, deliver_packets(now));
     if (is_queue_full && queued_count_ < kMaxQueuedCount) deadline = now;
     if (rights_end_ && now >= get_due_time(*rights_end_))
       finish(now, ReplayOutcome::kRefused, "the window of the grant has ended");
-    if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to))
+    if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to) &&
+        !is_finished_ && resolve_end(now))
       finish_at_end_time(now);
     if (!is_finished_) deadline = std::min(deadline, fetcher_.send_requests(now));
   }
@@ -78,43 +84,85 @@ void ReplayFollower::start(Instant now) {
   if (survey_.get_replies().empty()) return finish(now);
   if (listing.starts_before_grant)
     result_.problems.emplace_back("the selection starts before the rights of the grant, and that part is left out");
-  WallTime archive_time;
-  for (const auto& [name, reply] : survey_.get_replies()) {
-    archive_time = std::max(archive_time, reply.wall_time);
-    distance_ = std::max(distance_, reply.embargo + kFetchTime);
+  for (const auto& [name, reply] : survey_.get_replies()) distance_ = std::max(distance_, reply.embargo + kFetchTime);
+  clock_offset_ = survey_.estimate_wall_time(now).time_since_epoch() - now.time_since_epoch();
+  start_time_ = now;
+  MergedEpochs epochs = merge_replies(survey_.get_replies());
+  start_selection_.emplace(remove_end_time(selection_), listing, extract_feed(epochs, selection_.feed));
+  if (selection_.starts_at_keyframe && selection_.from) keyframe_search_.emplace(*start_selection_, false);
+}
+
+// Returns when to call it again, unless it has reset `start_selection_`.
+Instant ReplayFollower::resolve_start(Instant now) {
+  if (keyframe_search_) {
+    const Instant deadline = keyframe_search_->poll(now, fetcher_);
+    if (!keyframe_search_->is_finished()) return deadline;
+    keyframe_search_.reset();
   }
-  clock_offset_ = archive_time.time_since_epoch() - now.time_since_epoch();
-  // What the listing omits is before the selection.
-  for (const auto& [stream, epoch] : merge_replies(survey_.get_replies())) {
-    const auto listed = std::ranges::find(listing.epochs, stream.epoch, &RecordedEpoch::epoch);
-    const bool is_listed = listed != listing.epochs.end();
-    const bool is_earlier =
-        !epoch.knowledge.known.is_empty() || (selection_.from && epoch.last_time < *selection_.from);
-    const Sequence first = is_listed ? listed->range.begin : is_earlier ? epoch.published.end : 0;
-    states_[stream.epoch] = {.first_sequence = first, .next_sequence = first, .is_listed = is_listed};
+  const ChainSelection& selection = *start_selection_;
+  const std::map<EpochId, SequenceRange> ranges = selection.list_ranges();
+  for (const auto& [stream, epoch] : selection.get_epochs()) {
+    const bool is_earlier = !epoch.knowledge.known.is_empty() || !epoch.knowledge.deleted.is_empty() ||
+                            (selection_.from && epoch.last_time < *selection_.from);
+    const Sequence end = std::max(epoch.published.end, epoch.knowledge.deleted.get_bounds().end);
+    const auto range = ranges.find(stream.epoch);
+    states_[stream.epoch] = {.first_sequence = range != ranges.end() ? range->second.begin
+                                               : is_earlier          ? end
+                                                                     : 0,
+                             .start_range = selection.get_certain_range(stream.epoch)};
   }
+  const std::vector<ChainSegment>& segments = selection.get_chain().segments;
+  for (size_t index = selection.find_begin().segment_index + 1; index < segments.size(); ++index)
+    states_[segments[index].epoch].first_sequence = 0;
+  for (auto& [id, state] : states_) state.next_sequence = state.first_sequence;
+  start_selection_.reset();
+  return kNever;
+}
+
+// Has the archives locate Selection::to, and vouch for the range, as for any other replay. Returns true once they have.
+bool ReplayFollower::resolve_end(Instant now) {
+  Selection times = selection_;
+  times.starts_at_keyframe = false;
+  if (!std::exchange(has_requested_end_, true)) survey_.restart(now, times);
+  if (has_end_ || !survey_.get_listing()) return has_end_;
+  const Listing& listing = *survey_.get_listing();
+  for (const std::vector<std::string>* problems : {&listing.problems, &listing.doubts}) {
+    for (const std::string& problem : *problems) {
+      if (std::ranges::count(result_.problems, problem) == 0) result_.problems.push_back(problem);
+    }
+  }
+  MergedEpochs epochs = merge_replies(survey_.get_replies());
+  const ChainSelection selection(times, listing, extract_feed(epochs, selection_.feed));
+  for (const auto& [id, range] : selection.list_ranges()) {
+    states_[id].certain_end = selection.get_certain_range(id).end;
+    states_[id].possible_end = range.end;
+  }
+  return has_end_ = true;
 }
 
 // Without a reply, the last chain stays.
-void ReplayFollower::update_chain() {
+void ReplayFollower::update_chain(Instant now) {
   if (std::exchange(reply_version_, survey_.get_reply_version()) == survey_.get_reply_version()) return;
   if (const bool has_archive = !survey_.get_replies().empty(); std::exchange(has_archive_, has_archive) != has_archive)
     listener_.on_reachability_changed(has_archive);
+  if (std::exchange(reply_count_, survey_.get_replies().size()) != survey_.get_replies().size())
+    reply_count_time_ = now;
   rights_end_ = find_rights_end(survey_.get_replies(), selection_);
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection_.feed; });
   if (epochs.empty()) return;
-  may_have_chunk_ = true;
+  chunk_search_time_ = now;
   epochs_ = std::move(epochs);
   timeline_.emplace(epochs_, selection_.feed);
   chain_ = build_epoch_chain(epochs_, *timeline_);
   for (const auto& [stream, epoch] : epochs_) states_[stream.epoch].segment = {};
-  for (const ChainSegment& segment : chain_.segments) states_[segment.epoch].segment = segment.packets;
+  for (const ChainSegment& segment : chain_.segments) states_[segment.epoch].segment = segment;
+  report_skipped_packets(now);
 }
 
 // It never returns to a segment before the last one that it has entered. A segment's missing end counts only once a
 // later one has packets.
-std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk() {
+std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk(Instant now) {
   const std::vector<ChainSegment>& segments = chain_.segments;
   const auto find_stored_range = [&](const ChainSegment& segment) {
     return intersect_ranges(segment.packets,
@@ -133,6 +181,14 @@ std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk() {
     SequenceRange range = intersect_ranges(segment.packets, epoch.published);
     if (index + 1 == end_index) range = intersect_ranges(range, find_stored_range(segment));
     if (range.end <= std::max(range.begin, state.next_sequence)) continue;
+    if (!state.shift && fetched_epoch_ && segment.join != EpochJoin::kExact) {
+      // A spool may still have packets or whole epochs for the time before it.
+      const WallTime start_time = segment.start_time - timeline_->get_shift(segment.epoch) + find_shift(segment.epoch);
+      if (const Instant entry_time = get_due_time(start_time) - kFetchTime; now < entry_time) {
+        chunk_search_time_ = entry_time;
+        return std::nullopt;
+      }
+    }
     if (!state.shift) enter_segment(segment, index > 0 ? &segments[index - 1] : nullptr);
     range.begin = std::max(range.begin, state.next_sequence);
     if (range.begin >= range.end) return std::nullopt;
@@ -143,24 +199,32 @@ std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk() {
 }
 
 // The timeline's own axis can move as epochs appear, so each shift is fixed relative to the previous one.
+Duration ReplayFollower::find_shift(EpochId epoch) const {
+  if (!fetched_epoch_) return {};
+  const Duration shift = *states_.at(*fetched_epoch_).shift;
+  if (!epochs_.contains({selection_.feed, *fetched_epoch_})) return shift;
+  return shift + timeline_->get_shift(epoch) - timeline_->get_shift(*fetched_epoch_);
+}
+
 void ReplayFollower::enter_segment(const ChainSegment& segment, const ChainSegment* previous) {
   EpochState& state = states_[segment.epoch];
-  state.join = segment.join;
-  state.shift = fetched_epoch_ ? states_[*fetched_epoch_].shift : Duration{};
-  if (fetched_epoch_ && epochs_.contains({selection_.feed, *fetched_epoch_}))
-    *state.shift += timeline_->get_shift(segment.epoch) - timeline_->get_shift(*fetched_epoch_);
+  state.shift = find_shift(segment.epoch);
   fetched_epoch_ = segment.epoch;
   if (previous == nullptr || segment.join != EpochJoin::kExact) return;
   // If the link was saved late, the first payloads have been delivered from the parent.
   const Sequence delivered_end = states_[previous->epoch].accounted.get_bounds().end;
   if (delivered_end <= previous->packets.end) return;
   state.next_sequence = segment.packets.begin + (delivered_end - previous->packets.end);
+  state.accounted.add(SequenceRange{segment.packets.begin, state.next_sequence});
 }
 
 Instant ReplayFollower::fetch_packets(Instant now) {
   while (queued_count_ < kMaxQueuedCount) {
-    if (!chunk_ && std::exchange(may_have_chunk_, false)) chunk_ = find_next_chunk();
-    if (!chunk_) break;
+    if (!chunk_ && now >= chunk_search_time_) {
+      chunk_search_time_ = kNever;
+      chunk_ = find_next_chunk(now);
+    }
+    if (!chunk_) return chunk_search_time_;
     ReplayFetcher::Item item = fetcher_.take_item(now, {selection_.feed, chunk_->epoch}, chunk_->packets);
     if (const auto* wait = std::get_if<ReplayFetcher::Wait>(&item)) return wait->deadline;
     if (const auto* gap = std::get_if<ReplayFetcher::Gap>(&item)) {
@@ -170,16 +234,28 @@ Instant ReplayFollower::fetch_packets(Instant now) {
       queue_.push_back({chunk_->epoch, run->get_range(), std::move(*run)});
     } else {
       chunk_.reset();
-      may_have_chunk_ = true;
+      chunk_search_time_ = now;
     }
   }
   return kNever;
 }
 
-// A hole is waited for as long as that delays no other packet. Without a quorum, it may be no hole at all.
+// A hole is waited for as long as that delays no other packet. Without a quorum, it may be no hole at all: a cut of
+// this host's own line looks the same, until the last archive is lost too.
 Instant ReplayFollower::get_hole_deadline(std::optional<WallTime> next_timestamp) {
-  if (!next_timestamp && !find_quorum_problems(survey_.get_replies()).empty()) return kNever;
-  return get_due_time(next_timestamp.value_or(chunk_->end_time) + *states_.at(chunk_->epoch).shift) - kHoleMargin;
+  if (!chunk_) return start_time_ + std::min(timeout_, kMaxKeyframeWait);
+  const Instant deadline =
+      get_due_time(next_timestamp.value_or(chunk_->end_time) + *states_.at(chunk_->epoch).shift) - kHoleMargin;
+  if (next_timestamp || find_quorum_problems(survey_.get_replies()).empty()) return deadline;
+  return survey_.get_replies().empty() ? kNever : std::max(deadline, reply_count_time_ + timeout_);
+}
+
+// True unless the gap at the front of the queue is known to precede Selection::to.
+bool ReplayFollower::may_gap_follow_end(Instant now) const {
+  const auto is_earlier = [&](const Entry& later) {
+    return later.run && (*later.run->begin()).timestamp < selection_.to;
+  };
+  return selection_.to && now + distance_ >= get_due_time(*selection_.to) && std::ranges::none_of(queue_, is_earlier);
 }
 
 Instant ReplayFollower::deliver_packets(Instant now) {
@@ -191,7 +267,10 @@ Instant ReplayFollower::deliver_packets(Instant now) {
         return later.run && (*later.run->begin()).timestamp < rights_end_;
       };
       if (rights_end_ && std::ranges::none_of(queue_, is_granted)) return kNever;
-      report_gap(now, entry.epoch, entry.range);
+      const bool is_near_end = may_gap_follow_end(now);
+      if (is_near_end && !resolve_end(now)) return kNever;
+      report_gap(now, entry.epoch,
+                 is_near_end ? intersect_ranges(entry.range, {0, states_.at(entry.epoch).possible_end}) : entry.range);
       continue;
     }
     if (!cursor_) cursor_ = entry.run->begin();
@@ -207,14 +286,20 @@ Instant ReplayFollower::deliver_packets(Instant now) {
 // Returns when to offer `record` again, or `now` if it is done.
 Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketRecord& record) {
   EpochState& state = states_.at(epoch);
-  const bool is_before_start =
-      selection_.from && record.timestamp < *selection_.from && !(state.is_listed && selection_.starts_at_keyframe);
   // A link that has arrived since the fetch may have ended the segment.
-  if (is_before_start || !state.segment.contains(record.sequence)) return now;
-  if (selection_.starts_at_keyframe && !delivered_epoch_ && !record.is_keyframe) return now;
+  if (!state.segment.packets.contains(record.sequence)) return now;
+  const bool is_early =
+      selection_.from && record.timestamp < *selection_.from && !state.start_range.contains(record.sequence);
+  if (!delivered_epoch_ && (is_early || (selection_.starts_at_keyframe && !record.is_keyframe))) {
+    state.first_sequence = record.sequence + 1;
+    return now;
+  }
   if (selection_.to && record.timestamp >= *selection_.to) {
-    finish(now);
-    return kNever;
+    if (!resolve_end(now)) return kNever;
+    if (record.sequence >= state.certain_end) {
+      finish(now);
+      return kNever;
+    }
   }
   const WallTime time = record.timestamp + *state.shift;
   if (!std::exchange(has_distance_, true)) {
@@ -239,8 +324,10 @@ Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketR
   was_on_time_ |= !is_late;
   if (was_on_time_ && std::exchange(is_late_, is_late) != is_late) listener_.on_lateness_changed(is_late);
   if (std::exchange(delivered_epoch_, epoch) != epoch) {
-    const bool is_at_link = record.sequence == state.segment.begin;
-    listener_.on_source(header, {is_at_link ? std::optional(state.join) : std::nullopt, true});
+    if (!first_delivered_epoch_) first_delivered_epoch_ = epoch;
+    report_skipped_packets(now);
+    const bool is_at_link = record.sequence == state.segment.packets.begin;
+    listener_.on_source(header, {is_at_link ? std::optional(state.segment.join) : std::nullopt, true});
   }
   listener_.on_packet(now, header, record.payload);
   state.accounted.add(SequenceRange{record.sequence, record.sequence + 1});
@@ -252,8 +339,8 @@ Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketR
 void ReplayFollower::report_gap(Instant now, EpochId epoch, SequenceRange range) {
   const StreamKey stream{selection_.feed, epoch};
   EpochState& state = states_.at(epoch);
-  range =
-      intersect_ranges(intersect_ranges(range, state.segment), {fetcher_.get_granted_begin(stream), kEndOfSequences});
+  range = intersect_ranges(intersect_ranges(range, state.segment.packets),
+                           {fetcher_.get_granted_begin(stream), kEndOfSequences});
   if (range.is_empty()) return;
   state.accounted.add(range);
   result_.gap_packet_count += range.get_size();
@@ -261,6 +348,21 @@ void ReplayFollower::report_gap(Instant now, EpochId epoch, SequenceRange range)
   const RangeSet missing = RangeSet{range}.get_difference(withheld);
   for (const SequenceRange& part : withheld.get_ranges()) listener_.on_deletion_pending(epoch, part);
   for (const SequenceRange& part : missing.get_ranges()) listener_.on_gap(now, epoch, part);
+}
+
+// The chain can gain packets behind the delivered position. No archive had them in time.
+void ReplayFollower::report_skipped_packets(Instant now) {
+  const auto is_known = [&](std::optional<EpochId> id) { return id && epochs_.contains({selection_.feed, *id}); };
+  if (!is_known(first_delivered_epoch_) || !is_known(delivered_epoch_)) return;
+  for (const ChainSegment& segment : chain_.segments) {
+    const size_t rank = timeline_->get_rank(segment.epoch);
+    if (rank < timeline_->get_rank(*first_delivered_epoch_) || rank >= timeline_->get_rank(*delivered_epoch_)) continue;
+    const EpochState& state = states_.at(segment.epoch);
+    const SequenceRange published = epochs_.at({selection_.feed, segment.epoch}).published;
+    const RangeSet skipped =
+        RangeSet{intersect_ranges(published, {state.first_sequence, kEndOfSequences})}.get_difference(state.accounted);
+    for (const SequenceRange& range : skipped.get_ranges()) report_gap(now, segment.epoch, range);
+  }
 }
 
 // Only at the end, because a side range can grow, or join the chain. That includes what the chain has gained behind

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "archive/replay/epoch_chain.h"
+#include "archive/replay/keyframe_search.h"
 #include "archive/replay/replay.h"
 #include "archive/replay/replay_fetcher.h"
 
@@ -39,13 +39,15 @@ class ReplayFollower final : public Node {
 
  private:
   struct EpochState {
-    Sequence first_sequence = 0;    // Of the selection.
-    Sequence next_sequence = 0;     // To fetch.
-    bool is_listed = false;         // The listing has located Selection::from in it.
+    Sequence first_sequence = 0;  // Of the selection.
+    Sequence next_sequence = 0;   // To fetch.
+    SequenceRange start_range;    // Not before the start, whatever its timestamps.
+    // As in ChainSelection, once Selection::to is resolved.
+    Sequence certain_end = 0;
+    Sequence possible_end = 0;
     std::optional<Duration> shift;  // To the axis of the first epoch. Set once its segment is entered.
-    SequenceRange segment;          // By the newest chain.
-    EpochJoin join = EpochJoin::kNewStream;
-    RangeSet accounted;  // Delivered, or named in an event.
+    ChainSegment segment;           // By the newest chain.
+    RangeSet accounted;             // Delivered, or named in an event.
   };
   struct Chunk {
     EpochId epoch{};
@@ -59,27 +61,38 @@ class ReplayFollower final : public Node {
   };
 
   void start(Instant now);
-  void update_chain();
-  std::optional<Chunk> find_next_chunk();
+  Instant resolve_start(Instant now);
+  bool resolve_end(Instant now);
+  void update_chain(Instant now);
+  std::optional<Chunk> find_next_chunk(Instant now);
+  Duration find_shift(EpochId epoch) const;
   void enter_segment(const ChainSegment& segment, const ChainSegment* previous);
   Instant fetch_packets(Instant now);
   Instant get_hole_deadline(std::optional<WallTime> next_timestamp);
   Instant deliver_packets(Instant now);
   Instant deliver_packet(Instant now, EpochId epoch, const PacketRecord& record);
   void report_gap(Instant now, EpochId epoch, SequenceRange range);
+  bool may_gap_follow_end(Instant now) const;
+  void report_skipped_packets(Instant now);
   void report_alternates();
   Instant get_due_time(WallTime time) const;
   void finish_at_end_time(Instant now);
   void finish(Instant now, ReplayOutcome outcome = ReplayOutcome::kIncomplete, const std::string& problem = {});
 
   const Selection selection_;
+  const Duration timeout_;
   std::optional<WallTime> rights_end_;  // Of the followed window, once it has passed, if that is before Selection::to.
   FollowListener& listener_;
   RecordingSurvey survey_;
   ReplayFetcher fetcher_;
   Duration distance_;
-  std::optional<Duration> clock_offset_;  // Of the archives' wall clocks from Instant. Set at the start.
+  std::optional<Duration> clock_offset_;           // Of the archives' wall clocks from Instant. Set at the start.
+  std::optional<ChainSelection> start_selection_;  // Until the start is resolved.
+  std::optional<KeyframeSearch> keyframe_search_;
+  Instant start_time_;
   std::optional<uint64_t> reply_version_;
+  size_t reply_count_ = 0;
+  Instant reply_count_time_;  // When it last changed.
   MergedEpochs epochs_;
   std::optional<EpochTimeline> timeline_;
   EpochChain chain_;
@@ -89,10 +102,13 @@ class ReplayFollower final : public Node {
   std::deque<Entry> queue_;
   uint64_t queued_count_ = 0;                  // Of fetched packets.
   std::optional<PacketRun::Iterator> cursor_;  // In the first entry.
+  std::optional<EpochId> first_delivered_epoch_;
   std::optional<EpochId> delivered_epoch_;
   WallTime delivered_timestamp_;
   ReplayResult result_;
-  bool may_have_chunk_ = false;
+  Instant chunk_search_time_ = kNever;  // When find_next_chunk may have a result.
+  bool has_requested_end_ = false;
+  bool has_end_ = false;  // Selection::to is resolved.
   bool has_distance_ = false;
   bool was_on_time_ = false;
   bool is_late_ = false;

@@ -41,13 +41,14 @@ struct ReplaySource {
 class ReplayListener {
  public:
   virtual ~ReplayListener() = default;
-  // Called once, before the first packet.
+  // Precedes the first packet of each period of the grant. A listing has all periods in one call.
   virtual void on_listing(Instant /*now*/, const Listing& /*listing*/) {}
   // The next packet is held back, and offered again, until this returns no later than `now`.
   virtual Instant get_ready_time(Instant now, const PacketHeader& /*header*/) { return now; }
   // Precedes each packet whose epoch, or whose ReplaySource::has_aired, is not that of the previous one.
   virtual void on_source(const PacketHeader& /*header*/, const ReplaySource& /*source*/) {}
-  // Precedes a packet at which a side range joins the output by time, so that content may repeat or be missing.
+  // Precedes a packet before which content may repeat or be missing: a side range joins the output by time, or the
+  // selection or the grant leaves packets out.
   virtual void on_discontinuity(const PacketHeader& /*header*/) {}
   virtual void on_packet(Instant now, const PacketHeader& header, Bytes payload) = 0;
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;

@@ -2,48 +2,22 @@
 
 #include <algorithm>
 
-#include "archive/replay/replay_packet.h"
+#include "archive/replay/replay_assembler.h"
 
 namespace feedrelay {
 namespace {
 
-// The context on each side of a time is kMaxInputLag at an epoch's mean rate, within these limits.
-constexpr double kMinContextCount = 1024;
-constexpr double kMaxContextCount = 32'768;
+// The limits of the context on each side of a time. The assembler compares no packets that are further apart.
+constexpr uint64_t kMinContextCount = 1024;
+constexpr uint64_t kMaxContextCount = ReplayAssembler::kMaxPacketCount * 3 / 8;
 
-// The selected range of each epoch, with the deleted packets that lie between those of the listed epochs.
-std::map<EpochId, SequenceRange> extend_over_deletions(const Listing& listing, const MergedEpochs& epochs,
-                                                       const EpochTimeline& timeline) {
-  WallTime first_time = WallTime::max();
-  WallTime last_time = WallTime::min();
-  std::map<EpochId, const RecordedEpoch*> listed;
-  for (const RecordedEpoch& epoch : listing.epochs) {
-    listed[epoch.epoch] = &epoch;
-    first_time = std::min(first_time, epoch.first_timestamp + timeline.get_shift(epoch.epoch));
-    last_time = std::max(last_time, epoch.last_timestamp + timeline.get_shift(epoch.epoch));
-  }
-  std::map<EpochId, SequenceRange> ranges;
-  for (const auto& [stream, epoch] : epochs) {
-    const RangeSet& deleted = epoch.knowledge.deleted;
-    const SequenceRange bounds = deleted.get_bounds();
-    if (!listed.contains(stream.epoch)) {
-      if (!deleted.is_empty() && epoch.get_undeleted().is_empty() && timeline.get_end_time(stream.epoch) > first_time &&
-          timeline.get_start_time(stream.epoch) < last_time) {
-        ranges[stream.epoch] = bounds;
-      }
-      continue;
-    }
-    const RecordedEpoch& recorded = *listed.at(stream.epoch);
-    const SequenceRange undeleted = epoch.get_undeleted().get_bounds();
-    const Duration shift = timeline.get_shift(stream.epoch);
-    SequenceRange& range = ranges[stream.epoch] = recorded.range;
-    if (deleted.is_empty()) continue;
-    if (range.begin <= undeleted.begin && recorded.first_timestamp + shift > first_time)
-      range.begin = std::min(range.begin, bounds.begin);
-    if (range.end >= undeleted.end && recorded.last_timestamp + shift < last_time)
-      range.end = std::max(range.end, bounds.end);
-  }
-  return ranges;
+double measure_rate(const MergedEpoch& epoch) {
+  return static_cast<double>(std::max<uint64_t>(epoch.published.get_size(), 1)) /
+         to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
+}
+
+bool is_near(const MergedEpoch& epoch, WallTime time, Duration span) {
+  return epoch.first_time - span <= time && time <= epoch.last_time + span;
 }
 
 SequenceRange find_range(const std::map<EpochId, SequenceRange>& ranges, EpochId id, SequenceRange bounds) {
@@ -64,35 +38,58 @@ void add_awaited_holes(const MergedEpoch& epoch, const RangeSet& chain_times, Re
   }
 }
 
-// Only a side range near a time of the selection needs context there.
-void add_context(WallTime time, TimeBoundary MergedEpoch::*boundary, const MergedEpochs& epochs,
-                 const ReplayParts& parts, std::map<EpochId, SequenceRange>& context) {
-  const auto find_near = [&](const MergedEpoch& epoch) { return find_near_packets(epoch, time, epoch.*boundary); };
-  if (std::ranges::none_of(parts, [&](const ReplayPart& part) {
-        return part.side && !intersect_ranges(part.selected, find_near(epochs.at(part.stream))).is_empty();
-      }))
-    return;
-  for (const auto& [stream, epoch] : epochs) {
-    if (const SequenceRange near = find_near(epoch); !near.is_empty())
-      context[stream.epoch] = RangeSet{context[stream.epoch], near}.get_bounds();
-  }
-}
-
 }  // namespace
 
-SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary) {
-  if (epoch.first_time - kMaxInputLag > time || epoch.last_time + kMaxInputLag < time) return {};
-  const double rate = static_cast<double>(epoch.published.get_size()) /
-                      to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
-  const auto count =
-      static_cast<uint64_t>(std::clamp(rate * to_seconds(kMaxInputLag), kMinContextCount, kMaxContextCount));
+uint64_t estimate_packet_count(const MergedEpoch& epoch, Duration duration) {
+  return static_cast<uint64_t>(std::min(measure_rate(epoch) * to_seconds(duration), 0x1p60));
+}
+
+Duration estimate_duration(const MergedEpoch& epoch, SequenceRange packets) {
+  return from_seconds(static_cast<double>(intersect_ranges(packets, epoch.published).get_size()) / measure_rate(epoch));
+}
+
+// kMaxInputLag applies on the common axis, and `time` is located by each epoch's own clock.
+Duration get_context_span(const ChainSelection& selection, WallTime time) {
+  const Duration span = kMaxInputLag + kMaxPause + selection.get_margin();
+  std::optional<std::pair<Duration, Duration>> shifts;
+  for (const auto& [stream, epoch] : selection.get_epochs()) {
+    if (!is_near(epoch, time, span + kMaxClockDifference)) continue;
+    const Duration shift = selection.get_timeline().get_shift(stream.epoch);
+    shifts = {std::min(shift, shifts ? shifts->first : shift), std::max(shift, shifts ? shifts->second : shift)};
+  }
+  return span + (shifts ? std::min(shifts->second - shifts->first, kMaxClockDifference) : Duration{});
+}
+
+SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary, Duration span,
+                                uint64_t max_count) {
+  if (!is_near(epoch, time, span)) return {};
+  const Duration distance = std::max({epoch.first_time - time, time - epoch.last_time, Duration{}});
+  const uint64_t count = std::clamp(estimate_packet_count(epoch, span - distance), kMinContextCount, max_count);
   const Sequence center = epoch.last_time < time
                               ? epoch.published.end
                               : std::max(epoch.published.begin, std::min(boundary.earlier_end, epoch.published.end));
   return {center - std::min(center, count), center + count};
 }
 
-ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline,
+void add_context(const ChainSelection& selection, WallTime time, TimeBoundary MergedEpoch::*boundary, Duration margin,
+                 std::map<EpochId, SequenceRange>& context) {
+  const Duration span = get_context_span(selection, time) + margin;
+  const auto find_near = [&](const MergedEpoch& epoch) {
+    const uint64_t margin_count = estimate_packet_count(epoch, selection.get_margin() + margin);
+    return find_near_packets(epoch, time, epoch.*boundary, span, kMaxContextCount + margin_count);
+  };
+  if (std::ranges::none_of(selection.get_chain().side_ranges, [&](const SideRange& side) {
+        const MergedEpoch& epoch = selection.get_epoch(side.epoch);
+        return !epoch.held.get_intersection({intersect_ranges(side.packets, find_near(epoch))}).is_empty();
+      }))
+    return;
+  for (const auto& [stream, epoch] : selection.get_epochs()) {
+    if (const SequenceRange near = find_near(epoch); !near.is_empty())
+      context[stream.epoch] = unite_ranges(context[stream.epoch], near);
+  }
+}
+
+ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline, const EpochChain& chain,
                        const std::map<EpochId, SequenceRange>& ranges,
                        const std::map<EpochId, SequenceRange>& context) {
   ReplayParts parts;
@@ -108,12 +105,13 @@ ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline
         .start_time = timeline.get_start_time(id),
         .encoder_switches = epoch.knowledge.marks ? epoch.knowledge.marks->encoder_switch_sequences : RangeSet{}};
   };
-  const EpochChain chain = build_epoch_chain(epochs, timeline);
   RangeSet chain_times;
-  for (const ChainSegment& segment : chain.segments) {
+  for (size_t index = 0; index < chain.segments.size(); ++index) {
+    const ChainSegment& segment = chain.segments[index];
     chain_times.add(AirTime::make_range(segment.start_time, segment.end_time));
     ReplayPart part = make_part(segment.epoch, segment.packets);
     part.packets.add(part.selected);
+    part.segment_index = index;
     part.first_sequence = std::max(segment.packets.begin, epochs.at(part.stream).published.begin);
     part.join = segment.join;
     part.lag = segment.lag;
@@ -129,22 +127,13 @@ ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline
   return parts;
 }
 
-ReplayParts plan_replay(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
-                        const EpochTimeline& timeline) {
-  if (names_packets(selection)) {
-    const RecordedEpoch& epoch = listing.epochs.front();
-    return {{.stream = {epoch.feed, epoch.epoch}, .selected = epoch.range, .packets = {epoch.range}}};
-  }
-  const std::map<EpochId, SequenceRange> ranges = extend_over_deletions(listing, epochs, timeline);
-  ReplayParts parts = plan_parts(epochs, timeline, ranges, {});
+ReplayParts plan_replay(const ChainSelection& selection) {
+  const Selection& times = selection.get_selection();
   std::map<EpochId, SequenceRange> context;
-  // In a break, the keyframe is a side range's, even if the chain has it too.
-  const bool needs_side_keyframe = selection.starts_at_keyframe && std::ranges::none_of(parts, [&](const auto& part) {
-                                     return !part.side && epochs.at(part.stream).keyframe >= part.selected.begin;
-                                   });
-  if (selection.from && !needs_side_keyframe) add_context(*selection.from, &MergedEpoch::from, epochs, parts, context);
-  if (selection.to) add_context(*selection.to, &MergedEpoch::to, epochs, parts, context);
-  return context.empty() ? parts : plan_parts(epochs, timeline, ranges, context);
+  if (times.from) add_context(selection, *times.from, &MergedEpoch::from, {}, context);
+  if (times.to) add_context(selection, *times.to, &MergedEpoch::to, {}, context);
+  return plan_parts(selection.get_epochs(), selection.get_timeline(), selection.get_chain(), selection.list_ranges(),
+                    context);
 }
 
 }  // namespace feedrelay

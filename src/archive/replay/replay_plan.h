@@ -1,7 +1,7 @@
 // Decides which packets a replay reads from each segment of the chain and from each side range.
 #pragma once
 
-#include "archive/replay/epoch_chain.h"
+#include "archive/replay/chain_selection.h"
 #include "archive/replay/listing.h"
 
 namespace feedrelay {
@@ -15,6 +15,7 @@ struct ReplayPart {
   WallTime start_time;  // A lower bound, on the common axis.
   RangeSet encoder_switches;
   // Of a segment.
+  size_t segment_index = 0;
   Sequence first_sequence = 0;
   EpochJoin join = EpochJoin::kNewStream;
   bool is_join_unrecorded = false;
@@ -26,21 +27,24 @@ struct ReplayPart {
 using ReplayParts = std::vector<ReplayPart>;
 
 // Selects `ranges`, and reads the held packets of `context` too, to find the duplicates at the selection's ends.
-// `timeline` is that of `epochs`, which has only one feed.
-ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline,
+// `timeline` and `chain` are those of `epochs`, which has only one feed.
+ReplayParts plan_parts(const MergedEpochs& epochs, const EpochTimeline& timeline, const EpochChain& chain,
                        const std::map<EpochId, SequenceRange>& ranges, const std::map<EpochId, SequenceRange>& context);
 
-// True if the selection names an epoch or a sequence range. It then gets those packets, whatever the chain.
-inline bool names_packets(const Selection& selection) {
-  return selection.epoch || selection.first_sequence || selection.last_sequence;
-}
+ReplayParts plan_replay(const ChainSelection& selection);
 
-// `listing` has an epoch.
-ReplayParts plan_replay(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
-                        const EpochTimeline& timeline);
+// Both by the epoch's mean rate.
+uint64_t estimate_packet_count(const MergedEpoch& epoch, Duration duration);
+Duration estimate_duration(const MergedEpoch& epoch, SequenceRange packets);
 
-// The packets of `epoch` around `time` among which another epoch's packets of that time may have duplicates.
-// `boundary` is that of `time`.
-SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary);
+// The distance from `time` within which an epoch may have copies of the packets at that end of the selection.
+Duration get_context_span(const ChainSelection& selection, WallTime time);
+// The packets of `epoch` within about `span` of `time`, and at most `max_count` on each side. `boundary` is that of
+// `time`.
+SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBoundary boundary, Duration span,
+                                uint64_t max_count);
+// If a side range has packets near `time`, adds those of all epochs. `margin` widens that span.
+void add_context(const ChainSelection& selection, WallTime time, TimeBoundary MergedEpoch::*boundary, Duration margin,
+                 std::map<EpochId, SequenceRange>& context);
 
 }  // namespace feedrelay

@@ -14,6 +14,7 @@ using Step = ReplayAssembler::Step;
 // An open or deleted end of the selection is the first or last packet of `listing`.
 SequenceRange find_selected_times(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
                                   const EpochTimeline& timeline) {
+  if (listing.epochs.empty()) return {};
   const auto get_first_time = [&](const RecordedEpoch& recorded) {
     const MergedEpoch& epoch = epochs.at({recorded.feed, recorded.epoch});
     const bool has_start = recorded.range.begin <= epoch.published.begin;
@@ -39,25 +40,28 @@ bool is_pause(SequenceRange times) {
 
 }  // namespace
 
-ReplayReporter::ReplayReporter(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
-                               const EpochTimeline& timeline, const ReplayParts& parts, const ReplayFetcher& fetcher,
-                               ReplayListener& listener, ReplayResult& result)
-    : selection_(selection),
+ReplayReporter::ReplayReporter(const ChainSelection& selection, const Listing& listing, WallTime current_time,
+                               const ReplayParts& parts, const ReplayFetcher& fetcher, ReplayListener& listener,
+                               ReplayResult& result)
+    : chain_selection_(selection),
+      selection_(selection.get_selection()),
       listing_(listing),
-      epochs_(epochs),
-      timeline_(timeline),
+      epochs_(selection.get_epochs()),
+      timeline_(selection.get_timeline()),
       parts_(parts),
       fetcher_(fetcher),
       listener_(listener),
       result_(result),
-      selected_times_(find_selected_times(selection, listing, epochs, timeline)) {
+      current_time_(current_time),
+      slice_(selection, parts),
+      selected_times_(find_selected_times(selection_, listing, epochs_, timeline_)) {
   for (const RecordedEpoch& epoch : listing.epochs)
-    unread_[epoch.epoch] = epochs.at({epoch.feed, epoch.epoch}).held.get_intersection({epoch.range});
+    unread_[epoch.epoch] = epochs_.at({epoch.feed, epoch.epoch}).held.get_intersection({epoch.range});
   for (const ReplayPart& part : parts) {
-    states_.push_back({RangeSet{part.selected}.get_difference(epochs.at(part.stream).held)});
+    states_.push_back({RangeSet{part.selected}.get_difference(epochs_.at(part.stream).held)});
     if (part.side && !states_.back().missing.is_empty()) incomplete_side_indexes_.insert(states_.size() - 1);
     if (!part.side || !part.side->fork_epoch) continue;
-    const SequenceRange range = intersect_ranges(part.selected, epochs.at(part.stream).published);
+    const SequenceRange range = intersect_ranges(part.selected, epochs_.at(part.stream).published);
     if (!range.is_empty()) listener.on_fork(part.stream.epoch, range, *part.side->fork_epoch);
   }
 }
@@ -77,20 +81,26 @@ void ReplayReporter::add_hole(size_t part_index, SequenceRange range) {
   if (parts_[part_index].side) incomplete_side_indexes_.insert(part_index);
 }
 
-// A hole at either end of the range may have been filled with packets that lie outside the time range.
-bool ReplayReporter::is_selected(const Step& step) const {
-  const WallTime timestamp = step.record.timestamp;
-  return parts_[step.part_index].selected.contains(step.record.sequence) &&
-         (!selection_.from || timestamp >= *selection_.from || selection_.starts_at_keyframe) &&
-         (!selection_.to || timestamp < *selection_.to);
+// A packet of a side range is a duplicate only if its original is returned. Otherwise its payload lies outside the
+// selection, whatever its timestamp.
+bool ReplayReporter::select_step(const Step& step) {
+  const bool is_counted = parts_[step.part_index].selected.contains(step.record.sequence);
+  const bool is_stamped = is_counted && chain_selection_.contains_time(step.record.timestamp);
+  const bool is_selected = step.kind == Step::Kind::kPacket ? slice_.select_packet(step)
+                           : step.kind == Step::Kind::kDuplicate
+                               ? slice_.contains_original(step)
+                               : is_stamped || (is_content_missing(step.reason) && slice_.surrounds_alternate(step));
+  result_.saved_count = result_.saved_count + (is_selected ? 1 : 0) - (is_counted ? 1 : 0);
+  return is_selected;
 }
 
 Instant ReplayReporter::report_step(Instant now, const Step& step) {
   const ReplayPart& part = parts_[step.part_index];
   const Sequence sequence = step.record.sequence;
   if (step.kind == Step::Kind::kPacket) report_earlier_gaps(now, step);
-  if (!is_selected(step)) {
-    result_.saved_count -= part.selected.contains(sequence) ? 1 : 0;
+  const std::optional<bool> was_selected = std::exchange(is_step_selected_, std::nullopt);
+  if (!(was_selected ? *was_selected : select_step(step))) {
+    has_skipped_packet_ |= step.kind == Step::Kind::kPacket;
   } else if (step.kind == Step::Kind::kDuplicate) {
     ++result_.duplicate_count;
   } else if (step.kind == Step::Kind::kAlternate) {
@@ -98,9 +108,11 @@ Instant ReplayReporter::report_step(Instant now, const Step& step) {
   } else if (fetcher_.is_unavailable(part.stream, sequence)) {
     // A slow output takes a packet long after it was fetched.
     --result_.saved_count;
-    add_hole(step.part_index, {sequence, sequence + 1});
+    states_[step.part_index].missing.add(SequenceRange{sequence, sequence + 1});
+    if (part.side) incomplete_side_indexes_.insert(step.part_index);
     return now;
   } else if (const Instant ready_time = deliver_packet(now, step); ready_time > now) {
+    is_step_selected_ = true;
     return ready_time;
   }
   if (step.kind != Step::Kind::kPacket) return now;
@@ -109,22 +121,64 @@ Instant ReplayReporter::report_step(Instant now, const Step& step) {
   return now;
 }
 
+// True if the whole feed's replay has a packet between the last delivered one and this one, which no gap names.
+bool ReplayReporter::follows_omission(const Step& step) const {
+  const ReplayPart& part = parts_[step.part_index];
+  if (has_skipped_packet_) return result_.packet_count > 0;
+  if (part.side || !delivered_index_ || *delivered_index_ == step.part_index) return false;
+  size_t part_index = *delivered_index_;
+  for (size_t index = parts_[part_index].segment_index; index <= part.segment_index; ++index) {
+    const StreamKey stream{selection_.feed, chain_selection_.get_chain().segments[index].epoch};
+    SequenceRange packets = chain_selection_.get_segment_packets(index);
+    SequenceRange selected;
+    if (parts_[part_index].segment_index == index) selected = parts_[part_index++].selected;
+    if (part_index == *delivered_index_ + 1 && !selected.is_empty()) packets.begin = selected.begin;
+    if (index == part.segment_index) packets.end = step.record.sequence;
+    selected.begin = std::max(selected.begin, fetcher_.get_granted_begin(stream));
+    if (!RangeSet{packets}.get_difference({selected}).is_empty()) return true;
+  }
+  return false;
+}
+
+// True if the stream that `part` continues starts before the grant, or with deleted packets.
+bool ReplayReporter::has_unavailable_start(const ReplayPart& part) const {
+  const auto lacks_start = [&](EpochId id) {
+    const MergedEpoch& epoch = chain_selection_.get_epoch(id);
+    return epoch.starts_before_grant || epoch.knowledge.deleted.contains(epoch.published.begin);
+  };
+  if (part.side) return lacks_start(part.stream.epoch);
+  const std::vector<ChainSegment>& segments = chain_selection_.get_chain().segments;
+  for (size_t index = part.segment_index; !lacks_start(segments[index].epoch); --index) {
+    if (index == 0 || segments[index].join != EpochJoin::kExact) return false;
+  }
+  return true;
+}
+
 Instant ReplayReporter::deliver_packet(Instant now, const Step& step) {
   const ReplayPart& part = parts_[step.part_index];
   const PacketRecord& record = step.record;
   const PacketHeader header{part.stream.epoch, record.sequence, record.timestamp, record.is_keyframe, record.rtp_step};
   if (const Instant ready_time = listener_.get_ready_time(now, header); ready_time > now) return ready_time;
+  const bool is_after_omission = follows_omission(step);
   ReplaySource source;
   if (!names_packets(selection_)) {
-    source.has_aired = !part.side || part.side->air_time.contains(AirTime::to_position(record.timestamp));
-    if (!part.side && record.sequence == part.first_sequence) source.join = part.join;
+    source.has_aired = part.side ? part.side->air_time.contains(AirTime::to_position(record.timestamp))
+                                 : has_aired(chain_selection_.get_chain().segments[part.segment_index],
+                                             epochs_.at(part.stream), record);
+    if (!part.side && record.sequence == part.first_sequence && !is_after_omission) source.join = part.join;
   }
-  if (source_ && last_packet_ && step.follows_cut && (part.side || parts_[last_packet_->part_index].side))
+  if (!source_ && selection_.starts_at_keyframe && selection_.from && !record.is_keyframe)
+    lacks_keyframe_ = has_unavailable_start(part);
+  if (is_after_omission ||
+      (source_ && last_packet_ && step.follows_cut && (part.side || parts_[last_packet_->part_index].side)))
     listener_.on_discontinuity(header);
+  has_skipped_packet_ = false;
+  if (!part.side) delivered_index_ = step.part_index;
   if (std::exchange(source_, std::pair(header.epoch, source.has_aired)) != std::pair(header.epoch, source.has_aired))
     listener_.on_source(header, source);
   listener_.on_packet(now, header, record.payload);
   ++result_.packet_count;
+  has_keyframes_ |= record.is_keyframe;
   has_estimated_packet_ |= step.is_estimated;
   return now;
 }
@@ -252,7 +306,8 @@ void ReplayReporter::add_open_epochs() {
   for (const auto& [stream, epoch] : epochs_) {
     if (!is_open(epoch) || selection_.epoch.value_or(stream.epoch) != stream.epoch) continue;
     const WallTime start = get_unknown_start(epoch);
-    add_open_epoch(stream.epoch, epoch.published.end, start, start + timeline_.get_shift(stream.epoch));
+    add_open_epoch(stream.epoch, epoch.published.end, start, start + timeline_.get_shift(stream.epoch),
+                   epoch.save_lag.has_value());
   }
   // A side range's packets that are still in its spool are no gap outside a break, but may fill losses.
   for (const size_t index : incomplete_side_indexes_) {
@@ -265,18 +320,25 @@ void ReplayReporter::add_open_epochs() {
   }
   if (names_packets(selection_)) return;
   for (const StandbyRun& run : listing_.open_standby_runs)
-    add_open_epoch(run.id, 0, run.unknown_start, run.monitored_end);
+    add_open_epoch(run.id, 0, run.unknown_start, run.monitored_end,
+                   selection_.to > current_time_ && run.monitored_end + kMaxStandbyReportAge > current_time_);
 }
 
-void ReplayReporter::add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start) {
+void ReplayReporter::add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start,
+                                    bool is_connected) {
   if (!selection_.to || unknown_start < *selection_.to) result_.open_epochs.push_back(id);
   const RangeSet pauses = pauses_.get_intersection(
       {intersect_ranges(selected_times_, {AirTime::to_position(pause_start), kEndOfSequences})});
   if (names_packets(selection_) || std::ranges::none_of(pauses.get_ranges(), is_pause)) return;
-  result_.problems.push_back(fmt::format(
-      "feed {0} has a pause, for which epoch {1} may have packets in its spool; if that is lost, an operator can end "
-      "the epoch with delete --epoch {1} --first-sequence {2}",
-      selection_.feed, static_cast<uint64_t>(id), end));
+  const auto number = static_cast<uint64_t>(id);
+  result_.problems.push_back(
+      is_connected
+          ? fmt::format("the publisher of epoch {} of feed {} is running, and may still save packets of the "
+                        "time range; repeat the replay later",
+                        number, selection_.feed)
+          : fmt::format("feed {0} has a pause, for which epoch {1} may have packets in its spool; if its host is "
+                        "gone for good, an operator can end the epoch with delete --epoch {1} --first-sequence {2}",
+                        selection_.feed, number, end));
 }
 
 void ReplayReporter::add_problems() {
@@ -286,6 +348,9 @@ void ReplayReporter::add_problems() {
     problems.push_back(fmt::format("{} saved packets have no provable position; --epoch returns each alternate range",
                                    missing_content_count_));
   }
+  if (lacks_keyframe_ && has_keyframes_)
+    problems.emplace_back(
+        "the output does not start at a keyframe: the last one before --from precedes the grant or is deleted");
   if (has_estimated_packet_) {
     problems.push_back(fmt::format(
         "two epochs of feed {} carry a loop, and were joined at the pass that is nearest in time", selection_.feed));

@@ -1,7 +1,7 @@
 // Tells the listener what became of each selected packet of a replay, and checks that none is unaccounted for.
 #pragma once
 
-#include "archive/replay/replay_assembler.h"
+#include "archive/replay/output_slice.h"
 #include "archive/replay/replay_fetcher.h"
 #include "archive/replay/replay_listener.h"
 
@@ -9,10 +9,10 @@ namespace feedrelay {
 
 class ReplayReporter {
  public:
-  // All arguments outlive the reporter. `timeline` is that of `epochs`, which has only the feed of `selection`.
-  ReplayReporter(const Selection& selection, const Listing& listing, const MergedEpochs& epochs,
-                 const EpochTimeline& timeline, const ReplayParts& parts, const ReplayFetcher& fetcher,
-                 ReplayListener& listener, ReplayResult& result);
+  // All arguments outlive the reporter. `current_time` is that of the listing, by the archives' clocks.
+  ReplayReporter(const ChainSelection& selection, const Listing& listing, WallTime current_time,
+                 const ReplayParts& parts, const ReplayFetcher& fetcher, ReplayListener& listener,
+                 ReplayResult& result);
 
   // What the fetcher has returned for a part.
   void add_run(size_t part_index, SequenceRange range);
@@ -38,7 +38,9 @@ class ReplayReporter {
     uint64_t rtp_count = 0;  // So many of the first ones have consecutive RTP sequence numbers.
   };
 
-  bool is_selected(const ReplayAssembler::Step& step) const;
+  bool select_step(const ReplayAssembler::Step& step);
+  bool follows_omission(const ReplayAssembler::Step& step) const;
+  bool has_unavailable_start(const ReplayPart& part) const;
   Instant deliver_packet(Instant now, const ReplayAssembler::Step& step);
   void report_earlier_gaps(Instant now, const ReplayAssembler::Step& step);
   void extend_fill(const ReplayAssembler::Step& step);
@@ -52,9 +54,10 @@ class ReplayReporter {
   void report_missing(Instant now, size_t part_index, const RangeSet& packets, bool is_filled = false);
   void add_open_epochs();
   // `id` may have unsaved packets from `unknown_start` on, and those from `pause_start` on may fill a pause.
-  void add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start);
+  void add_open_epoch(EpochId id, Sequence end, WallTime unknown_start, WallTime pause_start, bool is_connected);
   void add_problems();
 
+  const ChainSelection& chain_selection_;
   const Selection& selection_;
   const Listing& listing_;
   const MergedEpochs& epochs_;
@@ -63,6 +66,13 @@ class ReplayReporter {
   const ReplayFetcher& fetcher_;
   ReplayListener& listener_;
   ReplayResult& result_;
+  const WallTime current_time_;
+  OutputSlice slice_;
+  std::optional<bool> is_step_selected_;   // While a step waits for the listener.
+  std::optional<size_t> delivered_index_;  // The part of the chain's last delivered packet.
+  bool has_skipped_packet_ = true;         // Since the last delivered one.
+  bool lacks_keyframe_ = false;            // The output should start at one, which is not available.
+  bool has_keyframes_ = false;
   std::vector<PartState> states_;             // By part index.
   std::map<EpochId, RangeSet> unread_;        // What the listing has selected and an archive holds.
   size_t segment_index_ = 0;                  // The earlier segments' gaps are reported.

@@ -21,6 +21,8 @@ struct SideState {
   bool is_offset_proven = false;                        // By an exact link, or by an anchor outside a loop.
   bool follows_encoder_switch = false;                  // Of either input, since the last aligned packet.
   bool has_many_conflicts = false;                      // Its anchors may be payloads that two encoders share.
+
+  bool has_offset() const { return has_anchor || is_offset_proven; }
 };
 
 struct PlacementInput {

@@ -28,6 +28,13 @@ void hide_earlier_times(WallTime not_before, ListedStream& listed) {
   if (knowledge.marks && knowledge.marks->first_timestamp) hide_time(*knowledge.marks->first_timestamp);
 }
 
+// Only a listing of all feeds can do without the true end, which orders the epochs of a replay.
+void hide_later_times(WallTime end, ListedStream& listed) {
+  const auto hide_time = [&](WallTime& time) { time = std::min(time, end - 1ns); };
+  hide_time(listed.summary.knowledge.last_timestamp);
+  if (listed.last_held) hide_time(listed.last_held->timestamp);
+}
+
 bool is_wholly_deleted(const StreamKnowledge& knowledge) {
   return !knowledge.deleted.is_empty() && knowledge.known.get_difference(knowledge.deleted).is_empty() &&
          (!knowledge.marks || knowledge.marks->is_settled());
@@ -317,11 +324,19 @@ void ArchiveSession::start_listing(Instant now, ListRequest request) {
       add_stream({.summary = {stream, {.deleted = listed.summary.knowledge.deleted}}});
       continue;
     }
-    hide_earlier_times(not_before, listed);
+    const GrantedPeriod period = request.feed.empty()
+                                     ? confine_stream(context_.store, peer_, listing_->reply.wall_time, stream)
+                                     : GrantedPeriod{not_before};
+    hide_earlier_times(period.start, listed);
     std::optional<EpochMarks>& marks = listed.summary.knowledge.marks;
     if (marks && marks->predecessor && is_before_grant({stream.feed, *marks->predecessor})) marks->predecessor.reset();
     if (request.needs_times) {
-      search_times(context_.store, request, not_before, std::move(listed), add_stream);
+      ListRequest confined = request;
+      if (period.end) confined.to = std::min(request.to.value_or(*period.end), *period.end);
+      search_times(context_.store, confined, period.start, std::move(listed), [=](ListedStream searched) {
+        if (period.end) hide_later_times(*period.end, searched);
+        add_stream(std::move(searched));
+      });
     } else {
       add_stream(std::move(listed));
     }

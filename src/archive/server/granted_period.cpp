@@ -50,4 +50,12 @@ GrantedPeriod confine_listing(const ArchiveStore& store, const Identity& client,
   return granted;
 }
 
+GrantedPeriod confine_stream(const ArchiveStore& store, const Identity& client, WallTime now, const StreamKey& stream) {
+  if (!client.amendment) return {client.grant.not_before};
+  std::vector<Period> periods = list_periods(client, stream.feed, FeedUse::kReplay);
+  std::erase_if(periods, [&](const Period& period) { return !overlaps(store.get_knowledge(stream), period); });
+  if (periods.empty()) return {client.grant.not_before};
+  return {periods.front().start, now < periods.back().end ? std::nullopt : std::optional(periods.back().end)};
+}
+
 }  // namespace feedrelay

@@ -12,4 +12,8 @@ namespace feedrelay {
 GrantedPeriod confine_listing(const ArchiveStore& store, const Identity& client, WallTime now, ListRequest& request,
                               std::vector<StreamKey>& streams);
 
+// For a listing of all feeds: from the start of the first period of `client` in which `stream` has recordings to the
+// end of the last one. The end is set once it has passed.
+GrantedPeriod confine_stream(const ArchiveStore& store, const Identity& client, WallTime now, const StreamKey& stream);
+
 }  // namespace feedrelay

@@ -178,6 +178,44 @@ TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
   EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-2199");
 }
 
+// The copies are 60,000 packets apart, which is more than a replay compares. The epochs' mean rates are far lower.
+TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
+  constexpr uint64_t kBatchSize = 40;
+  constexpr uint64_t kLagCount = 60'000;
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111);
+  standby.is_accepted = standby.has_live_path = false;
+  for (TestPublisher* publisher : {&main, &standby}) publisher->start();
+  standby.get_record().role = EpochRole::kStandby;
+  cluster.run_for(1s);
+  for (TestPublisher* publisher : {&main, &standby}) publisher->publish({1, 0});
+  cluster.run_for(1min);
+  const WallTime start_time = main.get_time();
+  for (uint64_t index = 0; index < kLagCount + 4000; ++index) {
+    main.publish({0, index});
+    standby.publish(index >= kLagCount ? PayloadId{0, index - kLagCount} : PayloadId{2, index});
+    if ((index + 1) % kBatchSize == 0) cluster.run_for(kPacketInterval);
+  }
+  for (TestPublisher* publisher : {&main, &standby}) publisher->stop();
+  ASSERT_FALSE(
+      cluster.delete_packets({kFeed, start_time + 25 * kPacketInterval, start_time + 50 * kPacketInterval}).error);
+  EXPECT_EQ(
+      replay_payloads(cluster, {.feed = kFeed, .epoch = standby.epoch, .first_sequence = kLagCount + 1}).format_runs(),
+      "0-999 2000-3999");
+}
+
+TEST_P(DeletionOfCopies, ARetentionThatEndsWithinBothRecordingsIsNoGap) {
+  save_backlog();
+  standby_.stop();
+  ASSERT_FALSE(
+      cluster_.delete_packets({kFeed, {}, times_[700]}, get_test_authority(), make_client_identity("operator"), 0s)
+          .error);
+  const PayloadRecord replay = replay_payloads(cluster_);
+  EXPECT_EQ(replay.payloads.back().second, 1999U);
+  EXPECT_EQ(replay.gaps, EpochRanges{}) << replay.format_runs();
+}
+
 TEST_P(DeletionOfCopies, ADryRunErasesNone) {
   save_backlog();
   standby_.stop();

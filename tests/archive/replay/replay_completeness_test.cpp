@@ -285,7 +285,11 @@ TEST_F(ReplayCompleteness, ARangeThatEndsInTheSilenceOfAnEncoderIsComplete) {
 
 TEST_F(ReplayCompleteness, TheClockOfTheClientDoesNotMatter) {
   publish(200);
-  EXPECT_FALSE(replay_payloads(cluster_, {kFeed, {}, main_.get_time() + 8s}, {{}, {}, {"*"}}, 30s).is_complete());
+  EXPECT_FALSE(replay_payloads(cluster_, {kFeed, {}, main_.get_time() + 18s}, {{}, {}, {"*"}}, 30s).is_complete());
+  // An end within the timeout is waited for.
+  const WallTime end_time = main_.get_time() + 8s;
+  EXPECT_TRUE(replay_payloads(cluster_, {kFeed, {}, end_time}, {{}, {}, {"*"}}, 30s).is_complete());
+  EXPECT_GT(main_.get_time(), end_time);
 }
 
 TEST_F(ReplayCompleteness, TheNextPublisherOfASpoolEndsTheEpochOfAKilledOne) {

@@ -1,4 +1,5 @@
 // Compares replays with a model of what two publishers have published, aired and saved.
+#include "tests/archive/replay/model_seeds.h"
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -101,7 +102,11 @@ class ReplayModel {
       ASSERT_TRUE(returned.contains(id) || deleted.contains(id) || !aired_.contains(id)) << "omitted: " << id.second;
     for (size_t index = 0; index < before.payloads.size(); ++index) {
       const PayloadId id = before.payloads[index];
-      const bool is_selected = before.timestamps[index] >= from && before.timestamps[index] < to;
+      const auto is_in_range = [&](WallTime time) { return time >= from && time < to; };
+      const bool is_selected = is_in_range(before.timestamps[index]);
+      // Until the successor's first packet, the replaced publisher's timestamps select too. See SelectionModelTest.
+      const auto tail_time = tail_times_.find(id);
+      if (!is_selected && tail_time != tail_times_.end() && is_in_range(tail_time->second)) continue;
       if (is_selected || aired_.contains(id)) {
         ASSERT_NE(returned.contains(id), is_selected) << "payload " << id.second;
       }
@@ -186,8 +191,9 @@ class ReplayModel {
   void publish_input(Host& host, uint64_t index, Duration age) {
     const bool has_fault = Random(host.seed + index / 2).draw_index(100) < kLossPercent;
     const bool is_lost = Random(~host.seed + index).draw_index(100) < kLossPercent;
-    if (input_fault_ >= InputFault::kLoss && is_lost) return;
     const PayloadId id{host.encoder, input_fault_ == InputFault::kReordering && has_fault ? index ^ 1 : index};
+    if (&host == replaced_host_) tail_times_[id] = host.publisher.get_time() - age;
+    if (input_fault_ >= InputFault::kLoss && is_lost) return;
     const uint64_t step = index - std::exchange(host.last_index, index);
     host.publisher.publish(id, age, input_fault_ == InputFault::kRtpLoss && step <= kMaxRtpStep ? step : 0);
     if (host.publisher.has_live_path) aired_.insert(id);
@@ -307,7 +313,9 @@ class ReplayModel {
     const bool has_cut = !is_late || replaced.publisher.is_accepted || draw_flag();
     add_history(
         fmt::format("is replaced: late {}, cut {}, accepted {}", is_late, has_cut, replaced.publisher.is_accepted));
+    replaced_host_ = is_seamless ? &replaced : nullptr;
     run_ticks(is_late ? draw_ticks() : 25);
+    replaced_host_ = nullptr;
     successor.publisher.start_epoch(has_cut ? std::optional(cut) : std::nullopt);
     link_epoch(successor, has_cut ? std::optional(StreamPosition{cut.epoch, cut.end}) : std::nullopt,
                is_seamless ? EpochJoin::kExact : EpochJoin::kNewStream, clock_offset + (is_seamless ? lag : 0s));
@@ -347,6 +355,8 @@ class ReplayModel {
   size_t active_index_ = 0;
   uint64_t tick_ = kFirstTick;
   std::set<PayloadId> aired_;
+  const Host* replaced_host_ = nullptr;       // From a seamless cut to the takeover.
+  std::map<PayloadId, WallTime> tail_times_;  // Its timestamps in that time.
   std::string history_;
 };
 
@@ -360,18 +370,7 @@ TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) {
   model.check_deletion(replay);
 }
 
-uint64_t read_number(const char* variable, uint64_t default_value) {
-  const char* const text = std::getenv(variable);
-  return text != nullptr ? std::strtoull(text, nullptr, 10) : default_value;
-}
-
-// For other seeds, set REPLAY_MODEL_FIRST_SEED and REPLAY_MODEL_SEED_COUNT.
-auto list_seeds() {
-  const uint64_t first_seed = read_number("REPLAY_MODEL_FIRST_SEED", 0);
-  return testing::Range(first_seed, first_seed + read_number("REPLAY_MODEL_SEED_COUNT", 60));
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_model_seeds(60));
 // A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.
 INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320));
 

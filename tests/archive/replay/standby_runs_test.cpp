@@ -63,6 +63,17 @@ TEST_F(StandbyRuns, AStandbyThatNoArchiveHasHeardIsListedAsOpen) {
   expect_replay(true, "0-299", {});
 }
 
+TEST_F(StandbyRuns, ADeletionNamesSuchAStandby) {
+  publish_with_loss(2);
+  cluster_.run_for(5s);
+  const Selection selection{kFeed, main_.get_time() - 8s, main_.get_time() - 7s};
+  const DeletionResult deletion = cluster_.delete_packets(selection);
+  ASSERT_EQ(deletion.open_problems.size(), 1U);
+  EXPECT_NE(deletion.open_problems.front().find("--epoch 77 --first-sequence 0"), std::string::npos);
+  stop_standby();
+  EXPECT_TRUE(cluster_.delete_packets(selection).open_problems.empty());
+}
+
 TEST_F(StandbyRuns, APauseThatSuchAStandbyMayFillIsIncomplete) {
   publish_with_loss(100);
   restart_archives();
