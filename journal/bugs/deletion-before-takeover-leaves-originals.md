@@ -8,6 +8,8 @@
 
 **Fix.** A packet that the replaced publisher stamped before the takeover takes its original with it. See [chain-selection.md](../chain-selection.md).
 
-**Test.** `SelectionModelTest`.
+`--resume` does the same for such packets that a spool saves later.
+
+**Test.** `SelectionModelTest`, `DeletionOfSpooledCopies.ErasesTheSuccessorsCopiesOfPacketsFromBeforeTheTakeover`.
 
 **Cost.** None.

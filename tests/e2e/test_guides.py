@@ -251,3 +251,15 @@ def test_the_links_within_the_manual_name_existing_headings():
         if "journal/" not in target
     ]
     assert links and [(path, anchor) for path, anchor in links if anchor not in list_anchors(path)] == []
+
+
+def test_the_guide_waits_until_an_archive_has_loaded_its_index(tmp_path):
+    function = re.search(r"(?ms)^wait_until_running\(\) \{$.*?^\}$", read_blocks("operations.md")[1])[0]
+    script = f"""
+        get_status() {{ echo >>calls; [ $(wc -l <calls) -gt 40 ] || echo "it is loading its index"; echo ok; }}
+        sleep() {{ :; }}
+        {function}
+        wait_until_running archive-east
+    """
+    subprocess.run(["bash", "-e", "-c", script], cwd=tmp_path, check=True, timeout=30)
+    assert len((tmp_path / "calls").read_text().splitlines()) > 40

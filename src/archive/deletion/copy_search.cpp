@@ -11,13 +11,12 @@ constexpr uint64_t kUnlimitedCount = uint64_t{1} << 60;
 
 }  // namespace
 
-CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection,
-                       const MergedEpochs& epochs, const std::vector<RecordedEpoch>& erased, bool finds_only_copies)
+CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection, const DeletionPlan& plan)
     : fetcher_(survey, timeout),
-      selection_(selection, {.epochs = finds_only_copies ? std::vector<RecordedEpoch>{} : erased}, epochs,
-                 SurveyPurpose::kDeletion),
-      finds_only_copies_(finds_only_copies) {
-  for (const RecordedEpoch& recorded : erased) erased_[recorded.epoch].add(recorded.range);
+      selection_(selection, {.epochs = plan.resumed_order ? std::vector<RecordedEpoch>{} : plan.result.epochs},
+                 plan.epochs, SurveyPurpose::kDeletion),
+      plan_(plan) {
+  for (const RecordedEpoch& recorded : plan.result.epochs) erased_[recorded.epoch].add(recorded.range);
   for (const auto& [time, boundary] :
        {std::pair(selection.from, &MergedEpoch::from), std::pair(selection.to, &MergedEpoch::to)}) {
     if (time) borders_.push_back({*time, boundary, get_context_span(selection_, *time) * 9 / 8});
@@ -91,8 +90,12 @@ void CopySearch::add_step(const Step& step) {
   const StreamKnowledge& knowledge = selection_.get_epochs().at(stream).knowledge;
   const bool has_own_time = knowledge.air_time.get_ranges().contains(AirTime::to_position(packet.timestamp)) ||
                             (knowledge.marks && knowledge.marks->latest_end_time);
-  packet.is_erased =
-      erased_[stream.epoch].contains(step.record.sequence) || (is_in_slice && !finds_only_copies_ && !has_own_time);
+  const auto withheld = plan_.side_packets.find(stream.epoch);
+  packet.is_withheld_tail = withheld != plan_.side_packets.end() && withheld->second.contains(step.record.sequence) &&
+                            selection_.contains_time(packet.timestamp) &&
+                            has_aired_before_takeover(parts_[step.part_index], packet.timestamp);
+  packet.is_erased = erased_[stream.epoch].contains(step.record.sequence) || packet.is_withheld_tail ||
+                     (is_in_slice && !plan_.resumed_order && !has_own_time);
 }
 
 // An epoch's rate near the time can exceed its mean rate.
@@ -141,18 +144,25 @@ void CopySearch::mark_copies() {
   }
 }
 
-// Each border decides on the packets that are stamped beyond it. A packet between two erased ones is erased too.
+void CopySearch::add_range(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate) {
+  std::optional<Copies> copies;
+  for (const auto& [sequence, packet] : packets_[part_index]) {
+    if (!predicate(packet)) continue;
+    if (!copies) copies = {parts_[part_index].stream.epoch, {sequence, sequence}, packet.timestamp};
+    copies->range.end = sequence + 1;
+    copies->last_timestamp = packet.timestamp;
+  }
+  if (copies) copies_.push_back(*copies);
+}
+
+// Each border decides on the packets that are stamped beyond it.
 void CopySearch::add_copies() {
   const Border& border = borders_.front();
   for (size_t index = 0; index < parts_.size(); ++index) {
-    std::optional<Copies> copies;
-    for (const auto& [sequence, packet] : packets_[index]) {
-      if (!packet.is_erased || (border.boundary == &MergedEpoch::from) != (packet.timestamp < border.time)) continue;
-      if (!copies) copies = {parts_[index].stream.epoch, {sequence, sequence}, packet.timestamp};
-      copies->range.end = sequence + 1;
-      copies->last_timestamp = packet.timestamp;
-    }
-    if (copies) copies_.push_back(*copies);
+    add_range(index, [&](const ScannedPacket& packet) {
+      return packet.is_erased && (border.boundary == &MergedEpoch::from) == (packet.timestamp < border.time);
+    });
+    add_range(index, &ScannedPacket::is_withheld_tail);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "archive/deletion/deletion_plan.h"
 #include "archive/replay/assembly_scan.h"
 #include "archive/replay/output_slice.h"
 
@@ -22,10 +23,9 @@ class CopySearch {
     WallTime last_timestamp;
   };
 
-  // `epochs` has only the feed of `selection`. `erased` is what the deletion names by timestamps. Unless
-  // `finds_only_copies`, the result also has the fills that a replay of `selection` returns.
-  CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection, const MergedEpochs& epochs,
-             const std::vector<RecordedEpoch>& erased, bool finds_only_copies);
+  // `plan` has only the feed of `selection`, and outlives the search. Unless it resumes a deletion, the result also has
+  // the fills that a replay of `selection` returns.
+  CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection, const DeletionPlan& plan);
 
   // Returns when to call it again.
   Instant poll(Instant now);
@@ -45,6 +45,7 @@ class CopySearch {
     WallTime timestamp;
     std::optional<std::pair<size_t, Sequence>> original;  // Of a duplicate, with its part index.
     bool is_erased = false;
+    bool is_withheld_tail = false;  // It is erased by its timestamp, although the plan leaves it open.
   };
 
   void start_scan();
@@ -53,11 +54,13 @@ class CopySearch {
   bool has_covered_span() const;
   bool has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const;
   void mark_copies();
+  // Erases the packets from the first to the last one that meets `predicate`.
+  void add_range(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate);
   void add_copies();
 
   ReplayFetcher fetcher_;
   const ChainSelection selection_;
-  const bool finds_only_copies_;
+  const DeletionPlan& plan_;
   std::map<EpochId, RangeSet> erased_;
   std::deque<Border> borders_;  // The next five fields belong to the first.
   std::map<EpochId, SequenceRange> context_;

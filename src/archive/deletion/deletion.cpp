@@ -73,8 +73,7 @@ void DeletionClient::start_plan(Instant now) {
       plan_->resumed_order && plan_->resumed_order->hold && !plan_->resumed_order->hold->epoch;
   if (!has_copies && (!has_resumed_copies || (order.ranges.empty() && plan_->side_packets.empty())))
     return complete_request(now);
-  copy_search_.emplace(survey_, options_.timeout, options_.selection, plan_->epochs, plan_->result.epochs,
-                       has_resumed_copies);
+  copy_search_.emplace(survey_, options_.timeout, options_.selection, *plan_);
   border_reader_.emplace(*plan_);
 }
 

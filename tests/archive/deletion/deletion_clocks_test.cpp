@@ -1,4 +1,6 @@
 // A deletion outlives its command. A wrong clock may make it withhold later packets, and never erase them.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
@@ -96,6 +98,28 @@ TEST_F(DeletionClocks, ALaterSpoolWhoseClockWasBehindIsWithheldAfterARebootUntil
   release_holds(cluster_, epoch);
   EXPECT_EQ(replay_payloads(cluster_).format_runs(), "0-399");
   EXPECT_FALSE(has_alarm(cluster_.get_status(0).alarms, "deletion_pending"));
+}
+
+// Known issues: journal/bugs/deletion-trusts-timestamps-of-late-spool.md.
+TEST_F(DeletionClocks, AResumptionKeepsALaterSpoolWhoseClockWasBehindBeforeAReboot) {
+  const WallTime end_time = publisher_.get_time();
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, end_time - 10min, end_time}).error);
+  publisher_.clock_error = -300s;
+  record_offline();
+  ++publisher_.boot_id;
+  save_and_replay();
+  resume_deletions(cluster_);
+  const std::string runs = replay_payloads(cluster_).format_runs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-399"), "runs");
+}
+
+TEST_F(DeletionClocks, ARangeAppliesToASpoolWhoseClockWasBehindBeforeAReboot) {
+  publisher_.clock_error = -300s;
+  const WallTime start_time = record_offline() + 300s;
+  ASSERT_FALSE(cluster_.delete_packets({kFeed, start_time - 1s, start_time + 5s}).error);
+  ++publisher_.boot_id;
+  const std::string runs = save_and_replay();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, ""), "runs");
 }
 
 TEST_F(DeletionClocks, ARangeWithBothTimesAppliesToASpoolAfterAReboot) {

@@ -178,6 +178,31 @@ TEST_P(DeletionOfCopies, ErasesSpooledPayloadsThatRecurWithinTheSelection) {
   EXPECT_EQ(replay_payloads(cluster_, {.feed = kFeed, .epoch = main_.epoch}).format_runs(), "0-2199");
 }
 
+// The successor's copy is 2 s later, and the killed publisher's last second is only in its spool.
+TEST(DeletionOfSpooledCopies, ErasesTheSuccessorsCopiesOfPacketsFromBeforeTheTakeover) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111);
+  for (TestPublisher* publisher : {&main, &standby}) publisher->start();
+  cluster.run_for(1s);
+  std::vector<WallTime> times;
+  for (uint64_t index = 0; index < 800; ++index) {
+    if (index == 200) main.has_live_path = main.has_bulk_path = false;
+    if (index < 300) main.publish({0, index});
+    if (index == 400) standby.start_epoch(main.make_cut(standby, true, 100, 2s));
+    if (index >= 400) standby.publish({0, index - 200});
+    times.push_back(main.get_time());
+    cluster.run_for(kPacketInterval);
+  }
+  standby.stop();
+  EXPECT_EQ(cluster.delete_packets({kFeed, times[220], times[280]}).open_problems.size(), 1U);
+  main.has_bulk_path = true;
+  main.stop();
+  EXPECT_TRUE(resume_deletions(cluster).open_problems.empty());
+  EXPECT_EQ(replay_payloads(cluster).format_runs(), "0-219 280-599");
+  EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = main.epoch}).format_runs(), "0-219 280-299");
+}
+
 // The copies are 60,000 packets apart, which is more than a replay compares. The epochs' mean rates are far lower.
 TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
   constexpr uint64_t kBatchSize = 40;

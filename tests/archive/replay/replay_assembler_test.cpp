@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/archive/test_assembly.h"
@@ -237,6 +238,12 @@ TEST(ReplayAssembler, AnOverlapOfAFewBytesIsACut) {
   const Assembly assembly = assemble_takeover({"a&bc&d"}, 1, {"d&ef&g", 500ms}, EpochJoin::kNewStream);
   EXPECT_ASSEMBLY(assembly, "abcddefg");
   EXPECT_EQ(assembly.cut_count, 1U);
+}
+
+// A known issue: journal/bugs/replay-repeats-short-overlap.md.
+TEST(ReplayAssembler, AnOverlapOfAFewBytesIsReturnedOnce) {
+  const std::string output = assemble_takeover({"a&bc&d"}, 1, {"d&ef&g", 500ms}, EpochJoin::kNewStream).join_payloads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, "abcdefg"), "output");
 }
 
 // One stream of which each input has lost every letter of the other gives the same recordings.

@@ -1,4 +1,6 @@
 // A standby can have packets of which no archive knows. A replay says so until that standby has reported.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -61,6 +63,16 @@ TEST_F(StandbyRuns, AStandbyThatNoArchiveHasHeardIsListedAsOpen) {
   expect_replay(true, "0-99 102-299", {kRunId});
   stop_standby();
   expect_replay(true, "0-299", {});
+}
+
+// A known issue: journal/bugs/dead-standby-keeps-replays-incomplete.md.
+TEST_F(StandbyRuns, ARangeBeyondAMatchIsCompleteAfterAStandbyIsGoneForGood) {
+  standby_.kill();
+  publish({&main_}, 100);
+  main_.stop();
+  cluster_.run_for(1min);
+  const bool is_complete = replay_payloads(cluster_, {kFeed, {}, main_.get_time() - 30s}).is_complete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
 }
 
 TEST_F(StandbyRuns, ADeletionNamesSuchAStandby) {
