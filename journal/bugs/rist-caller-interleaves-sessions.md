@@ -12,3 +12,4 @@ then released the same flow side by side.
 **Test.** `RistTest.AnEncryptedCallerKeepsTheOrderWhenItsSenderRenewsTheSession`.
 
 **Limit.** After stops of 6 and 6.5 s, the count was up to 14 and 116 packets short. Probably the encoder does not number the input that it drops without a session.
+Such an outage now [counts as an unknown loss](rist-caller-uncounted-outage.md).

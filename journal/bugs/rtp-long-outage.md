@@ -24,4 +24,5 @@ wraps. RTP inputs, merged legs and RIST inputs use it.
 
 ## Cost
 
-None. A sender without advancing timestamps still has long outages uncounted.
+None. With constant timestamps, the arrival time alone decides (`OutageEstimator.CountsByTheArrivalTimes…`). An outage of over 65,535
+packets is then undercounted, because nothing tells a wrap from a restart.

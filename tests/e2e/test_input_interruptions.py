@@ -52,6 +52,25 @@ def test_a_merge_with_a_short_delay_repairs_a_restarted_stream(network):
     assert list(map(int, recording.replay_bytes().split())) == list(range(600))
 
 
+def test_a_burst_of_rejected_packets_is_counted_in_full(network):
+    recording = start_publisher(network, "--input", f"udp://{network.host}:7000")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for _ in range(10):
+            sender.sendto(bytes(1473), (network.host, 7000))
+    network.stop_process("publisher")
+    assert read_events(recording.events_path, "input_rejected")[-1]["rejected_packets"] == 10
+
+
+def test_a_signal_publishes_the_rtp_packets_that_wait_behind_a_hole(network):
+    recording = start_publisher(network, "--input", f"rtp://{network.host}:7000?max_delay=500000")
+    indexes = [index for index in range(50) if index != 40]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for index in indexes:
+            sender.sendto(struct.pack("!BBHII", 0x80, 33, index, index, 7) + b"%1316d" % index, (network.host, 7000))
+    assert network.stop_process("publisher") == 0
+    assert list(map(int, recording.replay_bytes().split())) == indexes
+
+
 def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     recording = start_publisher(network, "--input", f"rist://@{network.host}:7000")
     start_rist_encoder(recording, f"rist://{network.host}:7000")

@@ -278,7 +278,7 @@ Instant PublishSession::publish_packets(Instant now) {
   }
   marked_packets_.clear();
   if (saver_) write_held_packets(now);
-  return deadline;
+  return std::min(deadline, report_rejections(now));
 }
 
 void PublishSession::write_held_packets(Instant now) {
@@ -328,10 +328,19 @@ void PublishSession::reject_oversized_packet(Instant now, size_t payload_size) {
 
 void PublishSession::reject_packet(Instant now, const std::string& cause) {
   ++sample_.rejected_packets;
-  if (now < next_rejection_log_time_) return;
+  unreported_rejection_ = cause;
+  report_rejections(now);
+}
+
+// Returns the deadline of the next call.
+Instant PublishSession::report_rejections(Instant now) {
+  if (!unreported_rejection_) return kNever;
+  if (now < next_rejection_log_time_) return next_rejection_log_time_;
   next_rejection_log_time_ = now + kRejectionLogInterval;
+  const std::string cause = *std::exchange(unreported_rejection_, std::nullopt);
   spdlog::error("an input packet was not published ({} in total): {}", sample_.rejected_packets, cause);
   setup_.events.write_event("input_rejected", {{"reason", cause}, {"rejected_packets", sample_.rejected_packets}});
+  return kNever;
 }
 
 Instant PublishSession::check_drain(Instant now) {
@@ -369,6 +378,7 @@ bool PublishSession::is_saving_finished(Instant now) {
 
 ExitStatus PublishSession::finish() {
   inputs_.flush_reports();
+  report_rejections(next_rejection_log_time_);
   const Sample sample = take_sample(read_monotonic_clock());
   spdlog::info("published {} packets; rejected {}", sample.published_packets, sample.rejected_packets);
   if (sample.published_packets > 0 && sample.keyframes == 0) {

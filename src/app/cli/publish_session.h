@@ -50,6 +50,7 @@ class PublishSession {
   void warn_of_splitting(size_t payload_size);
   void reject_oversized_packet(Instant now, size_t payload_size);
   void reject_packet(Instant now, const std::string& cause);
+  Instant report_rejections(Instant now);
   Instant check_drain(Instant now);
   bool is_saving_finished(Instant now);
   ExitStatus finish();
@@ -81,6 +82,7 @@ class PublishSession {
   bool is_publisher_closed_ = false;
   std::optional<Instant> end_time_;  // Of the input. After a signal, it may be in the future.
   Instant save_time_ = kLongAgo;
+  std::optional<std::string> unreported_rejection_;  // Its cause.
   Instant next_rejection_log_time_ = kLongAgo;
   Result<> input_result_;
   Timer drain_timer_;

@@ -32,6 +32,8 @@ class InputListener {
   // While datagrams keep coming, they may be read at this interval instead of one per wake-up. Their arrival times stay
   // exact. It is below kInputReadTimeout.
   virtual Duration get_read_interval() const { return kMinReadInterval; }
+  // How long the packets of a restarted encoder may wait for the silence of its previous run.
+  virtual Duration get_takeover_timeout() const { return kTakeoverTimeout; }
 };
 
 class Input {
@@ -45,7 +47,7 @@ class Input {
   virtual void start(DataRate /*declared_rate*/) {}
   // The other leg of a merge has followed a restart of the sender, whose last packet there was `last_header`.
   virtual void note_source_end(const RtpHeader& /*last_header*/) {}
-  // While received packets wait for a missing one: the timeout of that wait.
+  // While received packets wait for a missing one, or for a takeover: the timeout of that wait.
   virtual Duration get_hold_time() const { return {}; }
   // How long it can take until the input has delivered what it has received by now.
   virtual Duration get_receive_delay() const { return {}; }

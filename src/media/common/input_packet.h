@@ -22,6 +22,9 @@ struct SourceId {
 // alone decides that they are missing.
 inline constexpr Duration kInputReadTimeout = 10ms;
 
+// Longer than any pause between the frames of a running encoder.
+inline constexpr Duration kTakeoverTimeout = 500ms;
+
 struct RtpHeader {
   uint32_t source_id = 0;
   uint16_t sequence = 0;

@@ -35,9 +35,12 @@ uint32_t OutageEstimator::estimate_loss(const Progress& step) const {
   const double packet_count = earlier_.packet_count + recent_.packet_count;
   const double tick_count = earlier_.tick_count + recent_.tick_count;
   const Duration duration = earlier_.duration + recent_.duration;
-  if (tick_count <= 0 || duration <= 0s) return 0;
-  const double count_by_ticks = packet_count * step.tick_count / tick_count;
+  const bool has_constant_timestamps = tick_count == 0 && step.tick_count == 0;
+  if ((tick_count <= 0 && !has_constant_timestamps) || duration <= 0s) return 0;
   const double count_by_time = packet_count * to_seconds(step.duration) / to_seconds(duration);
+  // Without timestamps, nothing tells a wrap of the sequence numbers from their restart.
+  const double count_by_ticks =
+      has_constant_timestamps ? step.packet_count : packet_count * step.tick_count / tick_count;
   const double wrap_count = std::max(0.0, std::round((count_by_ticks - step.packet_count) / kSequenceModulus));
   const double count = step.packet_count + wrap_count * kSequenceModulus;
   const auto is_near = [&](double estimate) {

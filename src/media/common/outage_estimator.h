@@ -10,7 +10,7 @@ namespace feedrelay {
 class OutageEstimator {
  public:
   // Takes the packets in order. Returns how many were lost before this one, if the arrival time and the timestamp have
-  // advanced as that many packets did before. Otherwise returns 0.
+  // advanced as that many packets did before. Otherwise returns 0. Constant timestamps are ignored.
   uint32_t add_packet(Instant arrival_time, const RtpHeader& header);
 
  private:

@@ -26,8 +26,10 @@ Result<std::unique_ptr<Input>> SingleSourceInput::open(EventLoop& loop, InputLis
 SingleSourceInput::SingleSourceInput(EventLoop& loop, InputListener& listener, SourceIdentifier identify_source)
     : listener_(listener), identify_source_(std::move(identify_source)), takeover_timer_(loop, [this](Instant now) {
         InputPackets packets;
-        selector_.expire_source(now, packets);
-        return deliver_packets(now, std::move(packets));
+        // After a stall, further packets of the selected source may still be in the socket.
+        const Instant read_time = std::min(now, get_unread_time());
+        selector_.expire_source(read_time, packets);
+        return std::max(deliver_packets(now, std::move(packets)), read_time < now ? now + kMinReadInterval : kLongAgo);
       }) {}
 
 void SingleSourceInput::note_source_end(const RtpHeader& last_header) {
@@ -35,6 +37,7 @@ void SingleSourceInput::note_source_end(const RtpHeader& last_header) {
 }
 
 void SingleSourceInput::on_packets(Instant now, InputPackets packets) {
+  selector_.set_timeout(listener_.get_takeover_timeout());
   InputPackets selected_packets;
   selected_packets.reserve(packets.size());
   for (InputPacket& packet : packets) {

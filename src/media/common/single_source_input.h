@@ -18,7 +18,8 @@ class SingleSourceInput final : public Input, public InputListener {
                                              SourceIdentifier identify_source = {});
   SingleSourceInput(EventLoop& loop, InputListener& listener, SourceIdentifier identify_source);
 
-  Duration get_receive_delay() const override { return input_->get_receive_delay(); }
+  Duration get_hold_time() const override { return selector_.get_hold_time(); }
+  Duration get_receive_delay() const override { return input_->get_receive_delay() + get_hold_time(); }
   void start(DataRate declared_rate) override { input_->start(declared_rate); }
   Instant get_unread_time() const override { return input_->get_unread_time(); }
   void note_source_end(const RtpHeader& last_header) override;

@@ -37,8 +37,8 @@ bool SourceSelector::note_source_end(const RtpHeader& last_header) {
 
 Instant SourceSelector::get_deadline() const {
   if (waiting_packets_.empty()) return kNever;
-  const bool is_successor = has_source_ended_ && waiting_packets_.front().source != last_discarded_source_;
-  return is_successor ? last_arrival_time_ : last_arrival_time_ + kTakeoverTimeout;
+  if (!has_successor()) return last_arrival_time_ + kTakeoverTimeout;
+  return has_source_ended_ ? last_arrival_time_ : last_arrival_time_ + timeout_;
 }
 
 uint64_t SourceSelector::take_discard_count() { return std::exchange(discard_count_, 0); }

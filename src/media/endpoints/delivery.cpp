@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kBlockedRetryInterval = 50ms;
 // Interim records bound what a crash can erase.
 constexpr Duration kRecordInterval = 60s;
+// A receiver also leaves and returns while the feed pauses.
+constexpr Duration kConnectionCheckInterval = 100ms;
 constexpr Duration kWarningInterval = 1s;
 constexpr Duration kDropReportInterval = 5s;
 
@@ -96,7 +98,7 @@ void Delivery::report_resumption() {
 
 Instant Delivery::poll(Instant now) {
   write_timely_packets(now);
-  if (!queue_.empty()) update_connection(now);
+  if (!queue_.empty() || now >= connection_check_time_) update_connection(now);
   update_dropped_count(now);
   if (record_time_ == kNever) record_time_ = now + kRecordInterval;
   if (record_time_ <= now) {
@@ -104,7 +106,7 @@ Instant Delivery::poll(Instant now) {
     record_time_ = now + kRecordInterval;
   }
   if (!queue_.empty()) return now + kRetryInterval;
-  return std::min(record_time_, pending_gap_ && !missed_start_cause_ ? retry_time_ : kNever);
+  return std::min({record_time_, connection_check_time_, pending_gap_ && !missed_start_cause_ ? retry_time_ : kNever});
 }
 
 void Delivery::finish(Instant now) {
@@ -117,10 +119,16 @@ void Delivery::finish(Instant now) {
                counters_.released_packets, counters_.released_bytes, counters_.gap_packets, counters_.unread_packets);
 }
 
-// A receiver that connects later starts at a keyframe, as a subscription does.
+// One receiver may have left and another connected since the last call. The output then reports both in turn.
 void Delivery::update_connection(Instant now) {
-  if (output_.is_connected(now) == is_connected_) return;
-  is_connected_ = !is_connected_;
+  connection_check_time_ = now + kConnectionCheckInterval;
+  if (is_connected_ && !output_.is_connected(now)) set_connected(false);
+  if (!is_connected_ && output_.is_connected(now)) set_connected(true);
+}
+
+// A receiver that connects later starts at a keyframe, as a subscription does.
+void Delivery::set_connected(bool is_connected) {
+  is_connected_ = is_connected;
   awaits_keyframe_ = true;
   has_receiver_started_ = false;
   missed_start_cause_.reset();

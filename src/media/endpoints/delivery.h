@@ -75,6 +75,7 @@ class Delivery final : public ReleaseListener {
   };
 
   void update_connection(Instant now);
+  void set_connected(bool is_connected);
   void write_timely_packets(Instant now);
   void write_packets(Instant now);
   Result<size_t> write_queue(Instant now);
@@ -102,6 +103,7 @@ class Delivery final : public ReleaseListener {
   std::optional<Gap> pending_gap_;
   JoinFlags join_flags_;  // Of the next change of epoch.
   Instant retry_time_ = kLongAgo;
+  Instant connection_check_time_ = kNever;  // Until the first release.
   bool is_connected_ = true;
   bool awaits_keyframe_ = false;
   bool has_receiver_started_ = false;  // The output has taken a packet since it connected or was suspended.

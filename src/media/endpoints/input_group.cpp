@@ -97,13 +97,15 @@ void InputGroup::close_inputs() { members_.clear(); }
 Instant InputGroup::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
   // A merge and a switch compare two inputs by the clock.
   if (healths_.size() == 1) read_interval_ = std::clamp(delay / kReadsPerDelay, kMinReadInterval, kMaxReadInterval);
+  // The waiting packets keep their slots, so the network needs the other half of the delay.
+  if (delay > 0s) takeover_timeout_ = std::clamp(delay / 2, get_input_timeout(delay), kTakeoverTimeout);
   const Duration stall_duration = now - std::min(now, poll_time_);
   poll_time_ = has_healthy_input() ? now + kStallCheckInterval : kNever;
   Instant deadline = poll_time_;
-  const Duration max_hold_time = std::max(delay - kFailoverMargin, Duration{});
+  const Duration max_hold_time = healths_.size() > 1 ? std::max(delay - kFailoverMargin, Duration{}) : delay;
   for (size_t index = 0; index < healths_.size() && !is_ending; ++index) {
     if (stall_duration > kInputReadTimeout) healths_[index].note_stall(now, stall_duration + kStallCheckInterval);
-    // Packets that wait for a missing one are no silence, as long as the delay still covers a failover.
+    // Packets that wait in an input are no silence, as long as the delay still covers a failover to another input.
     const Duration hold_time =
         is_open() ? std::next(members_.begin(), static_cast<ptrdiff_t>(index))->input->get_hold_time() : Duration{};
     const Duration timeout = get_input_timeout(delay) + std::min(hold_time, max_hold_time);

@@ -85,6 +85,7 @@ class InputGroup {
     void on_stall(Instant end_time) override { group.healths_[index].note_input_stall(end_time); }
     void on_end(Instant now, const Result<>& result) override;
     Duration get_read_interval() const override { return group.read_interval_; }
+    Duration get_takeover_timeout() const override { return group.takeover_timeout_; }
     void detect_restart(const RtpHeader& header);
 
     InputGroup& group;
@@ -116,6 +117,7 @@ class InputGroup {
   std::optional<InputSwitcher> switcher_;  // Either this one or the next.
   std::optional<RtpMerger> merger_;
   uint64_t switch_count_ = 0;
+  Duration takeover_timeout_ = kTakeoverTimeout;
   Duration read_interval_ = kMinReadInterval;
   Instant poll_time_ = kNever;  // By when take_packets is called again, unless this process stalls.
   std::list<Member> members_;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kMaxPatInterval = 500ms;
 // Between start points in a stream without video that can be inspected.
 constexpr Duration kTimedStartInterval = 200ms;
-// DVB allows 5 s between keyframes. A stream that has shown longer intervals is given more time, up to the maximum.
+// DVB allows 5 s between keyframes. A stream that has had a keyframe is given the maximum.
 constexpr Duration kMinKeyframeTimeout = 5500ms;
 constexpr Duration kMaxKeyframeTimeout = 15s;
 // After this many keyframes directly behind a PAT, the multiplexer is assumed to write one for each.
@@ -157,9 +157,11 @@ void KeyframeMarker::apply_timed_fallback(Instant arrival_time, uint64_t datagra
     return;
   }
   if (!last_candidate_ || last_candidate_->arrival_time - mark_time_ < kTimedStartInterval) return;
-  const Duration timeout = get_absence_timeout(keyframe_interval_);
+  // No interval bounds the next one: an encoder adds keyframes at scene cuts.
+  const Duration timeout = keyframe_time_ == kLongAgo ? kMinKeyframeTimeout : kMaxKeyframeTimeout;
   const bool has_no_keyframes = arrival_time - std::max(start_time_, keyframe_time_) > timeout;
-  const bool has_missed_keyframes = arrival_time - std::max(start_time_, mark_time_) > timeout + pat_interval_;
+  const bool has_missed_keyframes =
+      keyframe_time_ > std::max(start_time_, mark_time_) + get_absence_timeout(keyframe_interval_) + pat_interval_;
   if (programs_.is_without_video() || has_no_keyframes || has_missed_keyframes) mark(last_candidate_->datagram_index);
 }
 

@@ -128,21 +128,23 @@ void TsChecker::check_tables(const TsPacket& packet) {
 void TsChecker::read_pat(Buffer& section) {
   if (!pat_validate(section.data())) return;
   stream_.pat_deadline = now_ + kMaxTableInterval;
-  std::set<uint16_t> pids;
+  std::map<uint16_t, uint16_t> pids;
   for (uint8_t index = 0; const uint8_t* program = pat_get_program(section.data(), index); ++index) {
-    if (patn_get_program(program) != 0) pids.insert(patn_get_pid(program));  // Number 0 is the network information.
+    // Number 0 is the network information.
+    if (patn_get_program(program) != 0) pids[patn_get_program(program)] = patn_get_pid(program);
   }
   auto& sections = stream_.pmt_pids;
   sections[psi_get_section(section.data())] = std::move(pids);
   sections.erase(sections.upper_bound(psi_get_lastsection(section.data())), sections.end());
   std::map<uint16_t, Pmt> pmts;
   for (const auto& [number, section_pids] : sections) {
-    for (const uint16_t pid : section_pids) {
+    for (const auto& [program_number, pid] : section_pids) {
       if (auto known = stream_.pmts.extract(pid)) pmts.insert(std::move(known));
       pmts.try_emplace(pid, Pmt{now_ + kMaxTableInterval});
     }
   }
-  if (!std::exchange(stream_.pmts, std::move(pmts)).empty()) update_media_pids();
+  stream_.pmts = std::move(pmts);
+  update_media_pids();
 }
 
 void TsChecker::read_pmt(Pmt& pmt, Buffer& section) {
@@ -157,9 +159,10 @@ void TsChecker::read_pmt(Pmt& pmt, Buffer& section) {
 
 void TsChecker::update_media_pids() {
   const std::map<uint16_t, Instant> known = std::exchange(stream_.media_deadlines, {});
-  for (const auto& [pmt_pid, pmt] : stream_.pmts) {
-    for (const auto& [program_number, pids] : pmt.media_pids) {
-      for (const uint16_t pid : pids)
+  // A PMT's PID may stay while its program leaves the PAT.
+  for (const auto& [number, section_pids] : stream_.pmt_pids) {
+    for (const auto& [program_number, pmt_pid] : section_pids) {
+      for (const uint16_t pid : stream_.pmts.at(pmt_pid).media_pids[program_number])
         stream_.media_deadlines[pid] = known.contains(pid) ? known.at(pid) : now_ + kMaxMediaInterval;
     }
   }

@@ -45,7 +45,8 @@ class TsChecker {
     std::map<uint16_t, Continuity> continuities;
     Instant pat_deadline = kNever;
     Buffer pat_section;
-    std::map<uint8_t, std::set<uint16_t>> pmt_pids;  // By the PAT's section number.
+    // By the PAT's section number, and then by program number.
+    std::map<uint8_t, std::map<uint16_t, uint16_t>> pmt_pids;
     std::map<uint16_t, Pmt> pmts;
     std::map<uint16_t, Instant> media_deadlines;
   };

@@ -47,6 +47,7 @@ Result<> RistCallerProxy::start_run() {
 std::optional<uint32_t> RistCallerProxy::admit_datagram(Instant now, const Datagram& datagram) {
   const Bytes packet = reader_.read_packet(datagram);
   if (packet.empty()) return std::nullopt;
+  if (now - std::exchange(packet_time_, now).value_or(now) > kRistSessionTimeout) has_session_timeout_ = true;
   const RistRunId run = run_tracker_.add_packet(now, sender_route_, packet);
   bool is_restart = restart_detector_.add_datagram(datagram);
   is_restart |= std::exchange(run_, run).tag != run.tag;

@@ -28,6 +28,8 @@ class RistCallerProxy {
 
   // When a receiver last sent a datagram. Thread-safe.
   Instant get_library_time() const { return library_time_; }
+  // Whether the sender was heard again, since the last call, after it may have ended the session. Thread-safe.
+  bool take_session_timeout() { return has_session_timeout_.exchange(false); }
 
  private:
   RistCallerProxy(UdpSocket socket, const SocketAddress& address, const RistOptions& options,
@@ -46,6 +48,8 @@ class RistCallerProxy {
   RistRunId run_;
   RistReceiver* receiver_ = nullptr;
   std::atomic<Instant> library_time_ = read_monotonic_clock();
+  std::optional<Instant> packet_time_;  // Of the sender's last valid packet.
+  std::atomic<bool> has_session_timeout_ = false;
   EventLoop loop_;
   Watcher watcher_;
   std::optional<RistLibrarySocket> library_socket_;

@@ -26,6 +26,8 @@ class RistInput final : public Input, public RistSupervisor::Listener {
       poster_.post_discard(report->packet_count, std::string(message.begin(), message.end()));
     } else if (take_rist_message<RistOverdueReport>(message)) {
       poster_.post_stall(OverdueDetector::kEvidenceLifetime);
+    } else if (take_rist_message<RistSessionTimeoutReport>(message)) {
+      poster_.post_unknown_loss("the RIST encoder was out of contact, and does not number its input without a session");
     }
   }
 

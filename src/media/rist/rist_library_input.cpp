@@ -201,6 +201,7 @@ class RistLibraryInput {
       const std::lock_guard lock(draining_mutex_);
       draining_contexts_.erase(draining_contexts_.begin(), draining_contexts_.lower_bound(now));
     }
+    if (caller_proxy_ && caller_proxy_->take_session_timeout()) send_rist_message(channel_, RistSessionTimeoutReport{});
     silence_timer_.update_silence(now, session_time_);
     const bool has_answer = !silence_timer_.has_expired(options_.get_receive_delay() + kStatisticsTimeout);
     if (const std::optional<SocketAddress> address = remote_.get_address())

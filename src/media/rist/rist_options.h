@@ -10,6 +10,9 @@ namespace feedrelay {
 
 enum class RistRole : uint8_t { kInput, kOutput };
 
+// librist's default.
+inline constexpr Duration kRistSessionTimeout = 2s;
+
 struct RistOptions {
   rist_profile profile = RIST_PROFILE_MAIN;
   rist_peer_config peer{};  // Without its address.

@@ -9,8 +9,6 @@ namespace {
 
 constexpr ptrdiff_t kMaxReceiverCount = 32;
 constexpr size_t kMaxRunCount = 256;
-// librist's default session timeout.
-constexpr Duration kSessionTimeout = 2s;
 
 }  // namespace
 
@@ -57,7 +55,7 @@ std::vector<std::unique_ptr<RistReceiver>> RistReceiverPool::take_idle_receivers
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     Run& run = entry->second;
     run.silence_timer.update_silence(now, run.packet_time);
-    const bool is_idle = run.silence_timer.has_expired(kSessionTimeout + 2 * options_.get_receive_delay());
+    const bool is_idle = run.silence_timer.has_expired(kRistSessionTimeout + 2 * options_.get_receive_delay());
     if (is_idle && run.receiver) idle_receivers.push_back(std::move(run.receiver));
     entry = is_idle ? runs_.erase(entry) : std::next(entry);
   }

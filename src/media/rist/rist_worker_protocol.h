@@ -20,7 +20,18 @@ inline constexpr Duration kRistHeartbeatInterval = 20ms;
 // librist has hung if it is this much later than its options allow.
 inline constexpr Duration kRistStallTimeout = 2s;
 
-enum class RistMessageType : uint8_t { kStart, kPayload, kFinish, kError, kLog, kDiscard, kOverdue, kBatch, kStatus };
+enum class RistMessageType : uint8_t {
+  kStart,
+  kPayload,
+  kFinish,
+  kError,
+  kLog,
+  kDiscard,
+  kOverdue,
+  kSessionTimeout,
+  kBatch,
+  kStatus
+};
 
 // The first message to a worker. It keeps the secret out of the command line. Body: the URL's host, a null
 // character, and RistOptions::interface.
@@ -73,6 +84,11 @@ struct RistDiscardReport {
 // See OverdueDetector.
 struct RistOverdueReport {
   static constexpr auto kType = RistMessageType::kOverdue;
+};
+
+// See RistCallerProxy::take_session_timeout.
+struct RistSessionTimeoutReport {
+  static constexpr auto kType = RistMessageType::kSessionTimeout;
 };
 
 // Body: for each packet, a RistPacketHeader and the payload.

@@ -11,6 +11,7 @@
 #include "media/rtp/rtp_source_tracker.h"
 #include "media/udp/udp_input.h"
 #include "media/udp/udp_output.h"
+#include "platform/clock.h"
 
 namespace feedrelay {
 namespace {
@@ -40,6 +41,10 @@ class PayloadFilterInput final : public Input, public InputListener {
           return deliver_media(now, std::move(media));
         }) {}
 
+  Duration get_receive_delay() const override {
+    const Instant deadline = filter_.get_deadline();
+    return deadline == kNever ? Duration{} : std::max(deadline - read_monotonic_clock(), kInputReadTimeout);
+  }
   void start(DataRate declared_rate) override { udp_input_->start(declared_rate); }
   Instant get_unread_time() const override { return udp_input_->get_unread_time(); }
 
@@ -78,8 +83,11 @@ class RtpInput final : public Input, public InputListener {
   RtpInput(Duration reorder_timeout, EventLoop& loop, InputListener& listener)
       : listener_(listener), buffer_(reorder_timeout), reorder_timer_(loop, [this](Instant now) {
           InputPackets packets;
-          buffer_.expire_holes(now, packets);
-          return deliver_packets(now, std::move(packets));
+          // After a stall, the packet that fills a hole may still be in the socket.
+          const Instant read_time = std::min(now, get_unread_time());
+          buffer_.expire_holes(read_time, packets);
+          return std::max(deliver_packets(now, std::move(packets)),
+                          read_time < now ? now + kMinReadInterval : kLongAgo);
         }) {}
 
   Result<> open_socket(Url& url, EventLoop& loop) {
@@ -94,7 +102,8 @@ class RtpInput final : public Input, public InputListener {
         .map([this](std::unique_ptr<Input> input) { udp_input_ = std::move(input); });
   }
 
-  Duration get_hold_time() const override { return buffer_.get_hold_time(); }
+  Duration get_hold_time() const override { return std::max(buffer_.get_hold_time(), udp_input_->get_hold_time()); }
+  Duration get_receive_delay() const override { return udp_input_->get_receive_delay() + buffer_.get_max_wait(); }
   void start(DataRate declared_rate) override { udp_input_->start(declared_rate); }
   Instant get_unread_time() const override { return udp_input_->get_unread_time(); }
   void note_source_end(const RtpHeader& last_header) override { udp_input_->note_source_end(last_header); }
@@ -114,6 +123,7 @@ class RtpInput final : public Input, public InputListener {
   }
   void on_end(Instant now, const Result<>& result) override { listener_.on_end(now, result); }
   Duration get_read_interval() const override { return listener_.get_read_interval(); }
+  Duration get_takeover_timeout() const override { return listener_.get_takeover_timeout(); }
 
  private:
   bool identify_source(Instant now, InputPacket& datagram) {

@@ -128,6 +128,10 @@ Instant RtpReorderBuffer::get_deadline() const {
                   next_run_.empty() ? kNever : get_run_deadline(next_run_.front(), next_run_.size()));
 }
 
+Duration RtpReorderBuffer::get_max_wait() const {
+  return get_deadline() == kNever ? timeout_ : std::max(timeout_, kConfirmationTimeout);
+}
+
 uint64_t RtpReorderBuffer::take_stray_count() { return std::exchange(stray_count_, 0); }
 
 int64_t RtpReorderBuffer::get_distance(uint16_t sequence) const {

@@ -46,6 +46,8 @@ class RtpReorderBuffer {
   Instant get_deadline() const;
   // The timeout while packets wait, and otherwise 0.
   Duration get_hold_time() const { return get_deadline() != kNever ? timeout_ : Duration{}; }
+  // No packet that waits now, or that a second one confirms, waits for longer.
+  Duration get_max_wait() const;
   uint64_t get_lost_count() const { return lost_count_; }
   // Returns how many packets were dropped since the last call for a sequence number that the stream did not follow.
   uint64_t take_stray_count();

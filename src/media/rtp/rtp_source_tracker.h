@@ -2,7 +2,8 @@
 // networks, or after a NAT has changed its port.
 #pragma once
 
-#include <deque>
+#include <array>
+#include <list>
 
 #include "media/rtp/rtp_reorder_buffer.h"
 
@@ -11,15 +12,24 @@ namespace feedrelay {
 class RtpSourceTracker {
  public:
   // A packet from an unknown `address` belongs to the source with its SSRC whose sequence numbers it continues, if any.
+  // The address becomes a source of its own once it and another one have different packets for one number.
   SourceId identify_source(const SocketAddress& address, const RtpPacket& packet);
 
  private:
+  struct HistoryEntry {
+    std::optional<uint16_t> sequence;
+    size_t fingerprint = 0;
+    SocketAddress address;
+  };
   struct Source {
     SourceId id;
     uint16_t last_sequence = 0;
+    std::array<HistoryEntry, 256> history{};  // By the low byte of the sequence number.
   };
 
-  std::deque<Source> sources_;  // The most recent first.
+  Source& add_source(const SourceId& id);
+
+  std::list<Source> sources_;  // The most recent first.
 };
 
 }  // namespace feedrelay

@@ -121,8 +121,11 @@ Result<> SrtConnector::create_socket(SRTSOCKET& socket) const {
 
 Result<> SrtConnector::listen_at(const SocketAddress& address, bool shares_port) {
   SRTSOCKET socket = SRT_INVALID_SOCK;
-  Result<> result = create_socket(socket).and_then(
-      [&] { return shares_port ? bind_with_send_timeout(socket, address, true) : bind_srt_socket(socket, address); });
+  Result<> result = create_socket(socket).and_then([&] {
+    // libsrt shares the UDP socket if another URL of this process has the port.
+    const Result<> bound = bind_with_send_timeout(socket, address, shares_port);
+    return !bound && !shares_port && bind_srt_socket(socket, address) ? Result<>() : bound;
+  });
   if (result) result = start_listening(socket);
   if (result) {
     listeners_.push_back(socket);
@@ -137,7 +140,8 @@ Result<> SrtConnector::listen_behind_proxy(const SocketAddress& address) {
   SRTSOCKET& listener = listeners_.emplace_back(SRT_INVALID_SOCK);
   const Result<SocketAddress> library_address =
       create_socket(listener)
-          .and_then([&] { return bind_srt_socket(listener, SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)); })
+          .and_then(
+              [&] { return bind_with_send_timeout(listener, SocketAddress::from_ipv4(INADDR_LOOPBACK, 0), false); })
           .and_then([&] { return get_srt_local_address(listener); });
   if (!library_address) return tl::unexpected(library_address.error());
   Result<UdpSocket> socket = UdpSocket::open(address, {.buffer_bytes = get_srt_socket_value(listener, SRTO_UDP_SNDBUF),

@@ -19,8 +19,6 @@ constexpr int32_t kUdpSendBufferBytes = 4 << 20;
 constexpr int64_t kMaxHandshakeBytes = 400;
 // libsrt accepts a larger option, and then rejects the handshake if both ends have one.
 constexpr int64_t kMaxMssBytes = 1500;
-// libsrt allocates its loss lists for the whole flow window, at both ends.
-constexpr int64_t kMaxFlowWindowPackets = 1 << 21;
 // libsrt rounds the send buffer down to whole packets, and accepts a size of none.
 constexpr int64_t kMinSendBufferBytes = int64_t{32} * kBufferBytesPerPacket;
 // libsrt multiplies a rate by its overhead in percent.

@@ -11,6 +11,9 @@
 
 namespace feedrelay {
 
+// libsrt allocates its loss lists for the whole flow window, at both ends.
+inline constexpr int64_t kMaxFlowWindowPackets = 1 << 21;
+
 enum class SrtMode : uint8_t { kCaller, kListener, kRendezvous };
 enum class SrtRole : uint8_t { kInput, kOutput };
 

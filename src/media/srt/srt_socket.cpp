@@ -1,5 +1,10 @@
 #include "media/srt/srt_socket.h"
 
+#include <linux/filter.h>
+
+#include <array>
+
+#include "media/srt/srt_options.h"
 #include "platform/file_descriptor.h"
 #include "platform/native_address.h"
 
@@ -8,6 +13,23 @@ namespace {
 
 // libsrt's receive thread would spin on a non-blocking socket.
 constexpr timeval kSendTimeout{.tv_usec = 5000};
+
+// libsrt allocates its loss list for the flow window that a handshake states, before it checks the passphrase.
+bool attach_handshake_filter(int descriptor) {
+  constexpr uint32_t kTypeOffset = 8;  // Behind the UDP header.
+  constexpr uint32_t kHandshakeType = 0x8000;
+  constexpr uint32_t kFlowWindowOffset = kTypeOffset + 32;
+  std::array<sock_filter, 6> filter{{
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kTypeOffset),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kHandshakeType, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kFlowWindowOffset),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kMaxFlowWindowPackets, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog program{filter.size(), filter.data()};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+}
 
 }  // namespace
 
@@ -41,7 +63,8 @@ Result<> bind_with_send_timeout(SRTSOCKET socket, const SocketAddress& address, 
   const int reuse_value = reuses_address ? 1 : 0;
   if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &reuse_value, sizeof reuse_value) == 0 &&
       setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &kSendTimeout, sizeof kSendTimeout) == 0 &&
-      bind(descriptor, &local.generic, local.get_size()) == 0 && srt_bind_acquire(socket, descriptor) == 0) {
+      attach_handshake_filter(descriptor) && bind(descriptor, &local.generic, local.get_size()) == 0 &&
+      srt_bind_acquire(socket, descriptor) == 0) {
     return {};
   }
   const FileDescriptor unused_descriptor(descriptor);

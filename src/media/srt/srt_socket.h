@@ -17,7 +17,8 @@ Result<SocketAddress> get_srt_local_address(SRTSOCKET socket);
 // Shares the UDP socket of another SRT socket that is bound to `address`, if there is one.
 Result<> bind_srt_socket(SRTSOCKET socket, const SocketAddress& address);
 // Gives `socket` a new UDP socket whose sends time out. libsrt's own would block for as long as a link is down, while
-// its threads hold locks that every SRT socket of the process needs.
+// its threads hold locks that every SRT socket of the process needs. It ignores handshakes with a flow window above
+// kMaxFlowWindowPackets.
 Result<> bind_with_send_timeout(SRTSOCKET socket, const SocketAddress& address, bool reuses_address);
 
 }  // namespace feedrelay

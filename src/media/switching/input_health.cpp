@@ -79,9 +79,13 @@ bool InputHealth::read_content(const InputPacket& packet) {
     has_content |= !framed.packet.payload.empty() && programs_.is_content_pid(framed.packet.pid);
   }
   intact_count_ += ts_packets.size();
+  if (!framer_.is_synchronized() || framer_.has_damaged_packet()) {
+    intact_count_ = 0;
+    is_intact_from_start_ = false;
+  }
   // Other data may look like MPEG-TS by chance, but not for this long.
-  is_transport_stream_ |= intact_count_ >= kMinIntactPackets && framer_.is_synchronized();
-  if (!framer_.is_synchronized() || framer_.has_damaged_packet()) intact_count_ = 0;
+  is_transport_stream_ |= intact_count_ >= kMinIntactPackets;
+  if (is_intact_from_start_) return has_content;
   if (!is_transport_stream_) return !packet.payload.empty();
   if (intact_count_ == 0) damage_time_ = packet.arrival_time;
   return has_content && intact_count_ >= kMinIntactPackets;

@@ -56,7 +56,8 @@ class InputHealth {
   TsFramer framer_;
   ProgramTracker programs_;
   bool is_transport_stream_ = false;
-  size_t intact_count_ = kMinIntactPackets;  // TS packets since the last damaged one.
+  bool is_intact_from_start_ = true;  // All input so far is well-formed MPEG-TS.
+  size_t intact_count_ = 0;           // TS packets since the last damaged one.
   InputState state_ = InputState::kWaiting;
   Instant arrival_time_ = kLongAgo;
   Instant damage_time_ = kLongAgo;

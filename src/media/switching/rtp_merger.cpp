@@ -117,12 +117,27 @@ void RtpMerger::discard_repeated_packets(size_t leg_index) {
                               leg_index != original.leg_index;
     if (is_recent && original.fingerprint == entry.fingerprint) {
       measure_offset(leg_index, entry, original);
+    } else if (is_late_copy(leg)) {
+      stray_count_ += original.fingerprint.value_or(entry.fingerprint) != entry.fingerprint ? 1 : 0;
     } else if (leg.get_first_time() + 2 * kMaxMergeTimeout < output_time_) {
       ++stray_count_;
+      leg.last_header.reset();
+      continue;
     } else if (!is_recent || !is_straggler) {
       return;
     }
+    leg.last_header = header;
   }
+}
+
+// A restart of the sender breaks the numbers of each leg. So a packet that continues its leg, and that the output has
+// passed, is a copy, whatever its age and its payload.
+bool RtpMerger::is_late_copy(const Leg& leg) const {
+  const RtpHeader& header = leg.get_first_header();
+  if (!leg.last_header || leg.last_header->source_id != header.source_id || header.source_id != next_->source_id)
+    return false;
+  const auto step = static_cast<uint16_t>(header.sequence - leg.last_header->sequence);
+  return step > 0 && step <= kMaxRtpDropout && static_cast<int16_t>(header.sequence - next_->sequence) < 0;
 }
 
 void RtpMerger::measure_offset(size_t leg_index, const Entry& entry, const HistoryEntry& original) {
@@ -182,6 +197,7 @@ void RtpMerger::release_first_packet(Instant now, size_t leg_index) {
   const Instant time = std::min({leg.get_first_time(), has_successor ? other.get_first_time() : kNever, now});
   Entry entry = std::move(leg.entries.front());
   leg.entries.pop_front();
+  leg.last_header = entry.packet.rtp;
 
   // A longer step is a restart of the sender, or an outage of both legs.
   entry.packet.lost_count = distance <= kMaxRtpDropout ? distance : 0;

@@ -50,6 +50,7 @@ class RtpMerger final : public InputCombiner {
     std::optional<Duration> offset;  // Its arrival times minus those of the output.
     Instant arrival_time = kLongAgo;
     Instant read_time = kLongAgo;
+    std::optional<RtpHeader> last_header;  // Of the last packet that has left `entries`, if it was of the output's run.
 
     Instant get_first_time() const { return entries.front().packet.arrival_time - offset.value_or(0s); }
     const RtpHeader& get_first_header() const { return *entries.front().packet.rtp; }
@@ -63,6 +64,7 @@ class RtpMerger final : public InputCombiner {
   Instant merge_packets(Instant now, Duration timeout, Duration max_lag);
   Instant start_stream(Instant now, Duration timeout);
   void discard_repeated_packets(size_t leg_index);
+  bool is_late_copy(const Leg& leg) const;
   void measure_offset(size_t leg_index, const Entry& entry, const HistoryEntry& original);
   // How many packets lie between the output and the first packet of `leg`. Above 65,535 for another SSRC.
   uint32_t get_distance(const Leg& leg) const;

@@ -1,6 +1,7 @@
 #include "media/udp/udp_output.h"
 
 #include <linux/sockios.h>
+#include <net/if.h>
 #include <sys/ioctl.h>
 
 #include "media/common/multicast.h"
@@ -99,7 +100,9 @@ Result<std::optional<MulticastInterface>> configure_socket(const UdpSocket& sock
 
 Result<SocketAddress> get_local_address(const UdpOptions& options) {
   const uint16_t port = options.local_port.value_or(0);
-  if (!options.interface.empty()) {
+  // The name of an interface is not looked up in DNS.
+  const bool is_interface_name = is_multicast(options.address) && if_nametoindex(options.interface.c_str()) != 0;
+  if (!options.interface.empty() && !is_interface_name) {
     Result<SocketAddress> address = resolve_address(options.interface, port);
     if (address || !is_multicast(options.address)) return address;
   }

@@ -32,6 +32,23 @@ TEST(SourceSelector, DiscardsASecondSenderWhileTheFirstIsLive) {
 
 TEST(SourceSelector, LosesNothingOfSendersThatFollowEachOther) { EXPECT_EQ(select_packets("aabbcd.e"), "aabbcd.e"); }
 
+TEST(SourceSelector, HoldsARestartForItsTimeoutAndAnOverlappingSenderForTheFullOne) {
+  SourceSelector selector;
+  selector.set_timeout(150ms);
+  InputPackets output;
+  const auto add_packet = [&](Duration time, uint32_t stream_id) {
+    selector.add_packet({.arrival_time = Instant(time), .source = {.stream_id = stream_id}}, output);
+  };
+  add_packet(0ms, 1);
+  add_packet(10ms, 2);
+  EXPECT_EQ(selector.get_deadline(), Instant(150ms));
+  EXPECT_EQ(selector.get_hold_time(), 150ms);
+  add_packet(20ms, 1);
+  add_packet(30ms, 2);
+  EXPECT_EQ(selector.get_deadline(), Instant(520ms));
+  EXPECT_EQ(selector.get_hold_time(), 0ms);
+}
+
 TEST(SourceSelector, StaysWithTheSecondSenderWhenTheFirstReturns) {
   EXPECT_EQ(select_packets("ababbbbbabab"), "a.abbbbb.b.b");
 }

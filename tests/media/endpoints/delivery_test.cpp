@@ -82,6 +82,19 @@ class DeliveryTest : public testing::Test {
   EventFields last_event_;
 };
 
+TEST_F(DeliveryTest, NoticesDuringAPauseThatItsReceiverLeavesAndReturns) {
+  release_packet(0ms, 0, true);
+  output_.has_receiver = false;
+  const Instant check_time = delivery_.poll(Instant(1ms));
+  ASSERT_LT(check_time, Instant(1s));
+  const Instant next_check_time = delivery_.poll(check_time);
+  output_.has_receiver = true;
+  delivery_.poll(next_check_time);
+  release_packet(10s, 1, true);
+  EXPECT_THAT(output_.sequences, ElementsAre(0, 1));
+  EXPECT_THAT(finish_delivery(), ElementsAre("started", "output_disconnected", "output_connected", "delivery_record"));
+}
+
 TEST_F(DeliveryTest, ReportsEachDiscontinuityOfTheRtpSequenceNumbersOnce) {
   release_packet(0ms, 0);
   output_.discontinuity = RtpDiscontinuity::kRenumbered;

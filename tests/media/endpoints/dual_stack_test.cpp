@@ -33,6 +33,12 @@ class DualStackTest : public testing::Test {
   ScratchFile hosts_file_;
 };
 
+TEST_F(DualStackTest, AMulticastOutputDoesNotResolveTheNameOfItsInterface) {
+  if (!enter_namespaces()) return;
+  std::ofstream(hosts_file_.path) << "10.0.1.1 lo\n";
+  EXPECT_TRUE(open_output(Url::parse("udp://239.1.1.1:5000?localaddr=lo").value()));
+}
+
 TEST_F(DualStackTest, EveryProtocolUsesIpv6WithoutAnIpv4Route) {
   if (!enter_namespaces()) return;
   expect_delivery("udp://peer.test:5000?sources=peer.test", "udp://peer.test:5000");

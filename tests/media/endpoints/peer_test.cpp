@@ -105,6 +105,27 @@ TEST_P(SessionProtocolTest, AWildcardListenerRepliesFromTheDialledAddress) {
   }
 }
 
+// The two induction requests differ in their flow window, and in the socket ID that a response repeats.
+TEST(SrtInput, IgnoresAHandshakeWithAnExcessiveFlowWindow) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(fmt::format("srt://127.0.0.1:{}?mode=listener", port));
+  const UdpSocket socket = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  for (const uint32_t flow_window : {1U << 30, 8192U}) {
+    std::array<uint32_t, 16> words{0x8000'0000, 0, 0, 0, 4, 2, 1, 1500, flow_window, 1, flow_window};
+    for (uint32_t& word : words) word = htonl(word);
+    const Datagram datagram{Bytes(reinterpret_cast<const uint8_t*>(words.data()), sizeof words)};
+    send_until_error(socket, {.remote = SocketAddress::from_ipv4(INADDR_LOOPBACK, port)}, {&datagram, 1});
+  }
+  std::vector<uint32_t> socket_ids;
+  ASSERT_TRUE(recorder.run_until([&] {
+    return socket.receive([&](Instant, const Route&, std::span<const Datagram> responses) {
+      for (const Datagram& response : responses)
+        socket_ids.push_back(ntohl(load_integer<uint32_t>(&response.body[12])));
+    }) > 0;
+  }));
+  EXPECT_THAT(socket_ids, testing::ElementsAre(8192));
+}
+
 // The timestamp is 537 s ahead.
 TEST(SrtInput, ReconnectsAfterOneWrongTimestampAndReportsTheStall) {
   for (const bool is_listener : {true, false}) {

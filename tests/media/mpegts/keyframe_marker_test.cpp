@@ -169,6 +169,19 @@ TEST(KeyframeMarker, LearnsALongKeyframeInterval) {
   EXPECT_THAT(std::vector(std::upper_bound(marked.begin(), marked.end(), 500), marked.end()), ElementsAre(1000, 1500));
 }
 
+TEST(KeyframeMarker, WaitsForALongFirstIntervalAndForOneAfterASceneCut) {
+  std::vector<Buffer> payloads;
+  payloads.reserve(1100);
+  for (int frame = 0; frame < 1100; ++frame)
+    payloads.push_back(build_frame({.keyframe_period = 500, .first_keyframe = frame < 550 ? 0 : 550}, frame));
+  EXPECT_THAT(run_marker(payloads, 20ms, 500ms).marked_indexes, ElementsAre(0, 500, 550, 1050));
+}
+
+TEST(KeyframeMarker, FallsBackToPatsWhenTheKeyframesStop) {
+  EXPECT_THAT(mark_frames({.frame_count = 765, .keyframe_period = 1000, .first_keyframe = 0}).marked_indexes,
+              ElementsAre(0, 750, 760));
+}
+
 TEST(KeyframeMarker, WaitsForKeyframesWhenOnlyTheyHaveAPat) {
   EXPECT_THAT(mark_frames({.pat_period = 100, .keyframe_period = 100, .first_keyframe = 0}).marked_indexes,
               ElementsAre(0, 100, 200));

@@ -143,5 +143,23 @@ TEST_F(TsCheckerTest, VideoAndAudioMustNotPauseForFiveSecondsAndDataMay) {
   EXPECT_EQ(list_errors(), (Errors{{"pid_error", 1}}));
 }
 
+TEST_F(TsCheckerTest, TheStreamsOfAProgramThatHasLeftThePatAreNotMissed) {
+  Buffer section(PSI_MAX_SIZE);
+  pat_init(section.data());
+  pat_set_length(section.data(), PAT_PROGRAM_SIZE);
+  patn_set_program(&section[PAT_HEADER_SIZE], 2);
+  patn_set_pid(&section[PAT_HEADER_SIZE], kPmtPid);
+  const Buffer pat = finish_section(0, section, 176);
+  Buffer pmt = build_pmt(PMT_STREAMTYPE_VIDEO_AVC, 176, 1);
+  ts_set_pid(pmt.data(), kPmtPid);
+  for (int count = 0; count < 120; ++count) {
+    now_ += 100ms;
+    for (const Buffer& packet :
+         {pat, pmt, build_ts_packet({kVideoPid + kProgramPidStep}), build_ts_packet({kAudioPid + kProgramPidStep})})
+      send_packet(number_packet(packet));
+  }
+  EXPECT_EQ(list_errors(), Errors{});
+}
+
 }  // namespace
 }  // namespace feedrelay

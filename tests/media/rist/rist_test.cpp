@@ -213,6 +213,18 @@ TEST_F(RistTest, AnEncryptedCallerKeepsTheOrderWhenItsSenderRenewsTheSession) {
             get_index(recorder.payloads.back()) + 1 - get_index(recorder.payloads.front()));
 }
 
+TEST_F(RistTest, ACallerReportsAnUnknownLossAfterACutThatEndsTheSession) {
+  const std::unique_ptr<Output> output = open_test_output(get_listener_url(""));
+  LossyForwarder forwarder(port_);
+  InputRecorder recorder(fmt::format("rist://127.0.0.1:{}?buffer=200", forwarder.get_port()));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  forwarder.is_cut = true;
+  recorder.run_until([] { return false; }, 2500ms);
+  forwarder.is_cut = false;
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  EXPECT_GE(recorder.unknown_loss_count, 1);
+}
+
 TEST_F(RistTest, ASimpleInputAsksForARetransmissionAfterARestartWithTheSameSsrc) {
   InputRecorder recorder(get_listener_url("profile=simple&buffer=2000"));
   const uint16_t forwarder_port = find_free_port();

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "tests/media/input_recorder.h"
 
 namespace feedrelay {
@@ -28,6 +30,24 @@ TEST(RtpInput, ReadsAPacketThatHasFilledAHoleInTimeBeforeItGivesTheHoleUp) {
   sequences.reserve(recorder.payloads.size());
   for (const Buffer& payload : recorder.payloads) sequences.push_back(payload.back());
   EXPECT_THAT(sequences, testing::ElementsAre(0, 1, 2));
+}
+
+// The input reads 512 datagrams at a time, and a hole is open after the first read.
+TEST(RtpInput, GivesUpNoHoleWhileItReadsTheBacklogOfAStall) {
+  if (UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0))->read_receive_buffer_bytes() < 2 << 20)
+    GTEST_SKIP() << "net.core.rmem_max is too low";
+  const std::string address = "127.0.0.1:" + std::to_string(find_free_port());
+  InputRecorder recorder("rtp://" + address + "?max_delay=500000");
+  std::vector<Buffer> datagrams;
+  for (int sequence = 0; sequence < 1000; ++sequence) {
+    datagrams.push_back(make_rtp_datagram(static_cast<uint8_t>(sequence)));
+    datagrams.back()[2] = static_cast<uint8_t>(sequence >> 8);
+  }
+  std::rotate(&datagrams[500], &datagrams[501], &datagrams[530]);
+  ASSERT_EQ(write_payloads(*open_test_output("udp://" + address), datagrams), datagrams.size());
+  std::this_thread::sleep_for(600ms);
+  ASSERT_TRUE(recorder.run_until([&] { return recorder.payloads.size() + recorder.lost_count >= datagrams.size(); }));
+  EXPECT_EQ(recorder.lost_count, 0);
 }
 
 }  // namespace

@@ -191,6 +191,21 @@ TEST(RtpSourceTracker, SeparatesEncodersWithOneSsrcAndFollowsAStreamToAnotherPor
   EXPECT_EQ(identify(1, 7, 0), first);
 }
 
+TEST(RtpSourceTracker, TellsASecondPathFromASecondEncoderByThePayloads) {
+  RtpSourceTracker tracker;
+  const auto identify = [&](uint16_t port, uint16_t sequence, uint8_t content) {
+    return tracker.identify_source(SocketAddress::from_ipv4(1, port), {7, sequence, {&content, 1}});
+  };
+  const SourceId first = identify(1, 10, 1);
+  EXPECT_EQ(identify(2, 10, 1), first);
+  EXPECT_NE(identify(3, 10, 2), first);
+  EXPECT_NE(identify(3, 11, 2), first);
+  identify(1, 11, 1);
+  EXPECT_EQ(identify(4, 12, 3), first) << "it is ahead, like a new port";
+  EXPECT_EQ(identify(1, 12, 1), first);
+  EXPECT_NE(identify(4, 13, 3), first);
+}
+
 TEST(RtpPacket, RemovesSourcesExtensionAndPadding) {
   Buffer datagram{0xb1, 33, 0x12, 0x34, 0, 0, 0, 0, 0, 0, 0, 9, 1, 1, 1, 1, 0xbe, 0xde, 0, 1, 2, 2, 2, 2, 7, 8, 0, 2};
   const RtpPacket packet = RtpPacket::parse(datagram).value();

@@ -77,6 +77,14 @@ TEST(InputContent, FollowsAChangedPmt) {
   EXPECT_FALSE(is_content(tables, kVideoPid));
 }
 
+TEST(InputHealth, TakesOtherDataForContentAfterAFirstDatagramThatLooksLikeMpegTs) {
+  InputHealth health;
+  health.add_packet({Instant{1h}, build_ts_packet({})});
+  EXPECT_FALSE(health.is_healthy());
+  health.add_packet({Instant{1h}, Buffer(kTsDatagramBytes, 1)});
+  EXPECT_TRUE(health.is_healthy());
+}
+
 TEST(InputHealth, IsStalledAndNotSilentWhileTheInputWithholdsPackets) {
   const Instant start_time{1h};
   InputHealth health;

@@ -89,6 +89,17 @@ TEST_P(RtpMergerTest, FillsEachLegsLossesFromTheOther) {
   EXPECT_EQ(merger_.take_stray_count(), 0);
 }
 
+TEST_P(RtpMergerTest, FillsLossesFromALegThatHasDeliveredOneDamagedCopy) {
+  if (GetParam() == 0) GTEST_SKIP() << "without a skew, either copy may be the first";
+  is_lost_ = [](bool is_early, int index) { return is_early && index % 50 == 25; };
+  make_header_ = [](bool is_early, int index) {
+    return RtpHeader{7, static_cast<uint16_t>(index), static_cast<uint32_t>(!is_early && index == 2000 ? 0 : index)};
+  };
+  run_stream();
+  expect_merged_stream();
+  EXPECT_EQ(merger_.take_stray_count(), 1);
+}
+
 TEST_P(RtpMergerTest, KeepsItsTimesWhileTheLegsFailInTurn) {
   early_outage_ = {1000, 5000};
   is_lost_ = [](bool is_early, int index) {
@@ -161,6 +172,15 @@ TEST(RtpMerger, RepairsFromALegThatReturnsByALongerRoute) {
     if (leg == 1) return index >= 6000 && index % 20 == 0 ? LegDelays() : std::pair(300ms, 300ms);
     if (index < 3000) return std::pair(0ms, 0ms);
     return index < 6000 ? LegDelays() : std::pair(700ms, 700ms);
+  };
+  EXPECT_EQ(count_merged_packets(get_delays, [](int) { return 7; }), kPacketCount);
+}
+
+TEST(RtpMerger, RepeatsNothingOfALegsBacklogWhenTheOtherLegFails) {
+  const auto get_delays = [](size_t leg, int index) -> LegDelays {
+    if (leg == 0) return index < 4600 ? LegDelays(std::pair(0ms, 0ms)) : std::nullopt;
+    const Duration delay = std::max(index < 2000 ? 0 : 4500 - index, 20) * 1ms;
+    return std::pair(delay, delay);
   };
   EXPECT_EQ(count_merged_packets(get_delays, [](int) { return 7; }), kPacketCount);
 }
