@@ -459,9 +459,15 @@ void DeliveryReporter::close_gap(const Mark& mark, DeliveryState state) {
 void DeliveryReporter::add_pending_releases() {
   first_pending_release_.reset();
   const OutputLosses losses = listener_.get_output_losses();
+  // The outputs may since have written what they still queued of an earlier subscription.
+  const auto count_written = [](uint64_t released, uint64_t closed, uint64_t unwritten, uint64_t& baseline) {
+    baseline = std::min(baseline, unwritten);
+    return released - std::min(released, closed + unwritten - baseline);
+  };
   current_.released_packets =
-      released_packets_ - std::min(released_packets_, closed_packets_ + losses.unwritten_packets);
-  current_.released_bytes = released_bytes_ - std::min(released_bytes_, closed_bytes_ + losses.unwritten_bytes);
+      count_written(released_packets_, closed_packets_, losses.unwritten_packets, counted_losses_.unwritten_packets);
+  current_.released_bytes =
+      count_written(released_bytes_, closed_bytes_, losses.unwritten_bytes, counted_losses_.unwritten_bytes);
 }
 
 Buffer DeliveryReporter::encode_report(bool is_final) {

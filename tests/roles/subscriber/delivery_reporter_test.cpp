@@ -405,5 +405,20 @@ TEST(OutputLossCounter, KeepsTheLossesOfARemovedOutputAndCountsThoseOfAnAddedOne
   EXPECT_EQ(counter.combine_losses(std::array{OutputLosses{.blocked_packets = 5}}).blocked_packets, 105);
 }
 
+TEST_F(DeliveryReporterTest, ASuccessorDeductsOnlyItsOwnUnwrittenPackets) {
+  const PacketRef packet = make_test_packet(kEpoch, 0, 0s);
+  const Packet* pointer = &*packet;
+  const uint64_t packet_bytes = packet->get_payload_size();
+  losses_ = {.unwritten_packets = 40, .unwritten_bytes = 40 * packet_bytes};
+  DeliveryReporter successor(feed_, 1, *this);
+  successor.skip_output_losses();
+  successor.poll(now_);
+  for (int count = 0; count < 50; ++count) successor.on_release(now_, now_, {&pointer, 1}, {});
+  losses_ = {.unwritten_packets = 43, .unwritten_bytes = 43 * packet_bytes};
+  const DeliverySpan span = decode_message<DeliveryReport>(successor.finish().value()).value().spans.back();
+  EXPECT_EQ(span.released_packets, 47);
+  EXPECT_EQ(span.released_bytes, 47 * packet_bytes);
+}
+
 }  // namespace
 }  // namespace feedrelay
