@@ -119,6 +119,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Delivery records](delivery-records.md)
 - [Causes only on evidence](evidence-for-causes.md)
 - [When `report` exits with 0](report-completeness.md)
+- [When totals are final](final-totals.md)
 - [The time of `report` with 50,000 subscriptions](report-speed.md)
 - [Records that no archive has, and totals that stay as billed](unarchived-records.md)
 

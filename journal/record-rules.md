@@ -107,8 +107,7 @@ A dead process and a cut-off one both send nothing. When a silent subscriber ret
 
 | Situation | The report | `feedrelay status` |
 |---|---|---|
-| The holder has another subscription of the feed on the same host | Unknown for 8 s; then the silent one has ended | A warning in that time |
-| It has one on another host | Unknown | A warning |
+| The holder has another subscription of the feed | Unknown | A warning |
 | The feed has been off air for more than 4 s since the silence began | Unknown while the feed is on air | A warning in that time |
 | The feed has ended, and a standby or a replaced publisher that had input is not heard | Unknown instead of off air, with the event `standby_lost` | The feed is `unknown` |
 

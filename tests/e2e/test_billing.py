@@ -68,16 +68,16 @@ def test_an_archive_creates_the_activity_files_of_stored_days(network):
     assert b"feed-0" in sample_path.read_bytes() and b"feed-0" not in path.read_bytes()
 
 
-def test_a_killed_duplicate_subscriber_ends_and_is_no_gap(network, live_feed):
+def test_a_killed_duplicate_subscriber_is_silent_and_no_gap(network, live_feed):
     network.start_nodes()
     live_feed.start()
     Subscription(network, "duplicate", profile_path=live_feed.profile_path).start_subscriber().wait_for_packets(300)
     network.stop_process("duplicate", signal.SIGKILL)
-    wait_for_view(network, lambda view: view["subscriptions"] == 1, "the duplicate is silent")
-    wait_for_view(network, lambda view: view["state"] == "on_air", "the duplicate has ended")
+    wait_for_view(network, lambda view: view["silent_subscriptions"] == 1, "the duplicate is silent")
+    wait_for_view(network, lambda view: (view["state"], view["subscriptions"]) == ("at_risk", 2), "it stays counted")
     totals = read_totals(network, "holder")
     assert totals["gap_seconds_by_cause"]["unreported"] == 0
-    assert 8 <= totals["unknown_seconds"] < 15
+    assert totals["unknown_seconds"] >= 3 and totals["provisional"]
 
 
 def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):

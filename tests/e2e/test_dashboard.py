@@ -42,6 +42,22 @@ def add_outage(view, clients, subject):
     view.update(state="affected", affected_clients=len(clients), problems=[problem])
 
 
+def test_a_silent_subscriber_stays_counted_while_its_holder_has_another(browser, network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    Subscription(network, "second", profile_path=live_feed.profile_path).start_subscriber().wait_for_packets(1)
+    open_dashboard(browser, network)
+    wait_until(lambda: read_texts(browser, "#summary") == ["2 subscriptions: 2 on air, 0 without packets"], "both run")
+    network.processes["second"].send_signal(signal.SIGSTOP)
+    # Longer than the silence after which an SRT receiver's second connection counts as ended.
+    for _ in range(10):
+        live_feed.wait_for_packets(250)
+    expected_summary = "2 subscriptions: 1 on air, 0 without packets, 1 silent"
+    wait_until(lambda: read_texts(browser, "#summary") == [expected_summary], "the silent one is counted")
+    assert read_texts(browser, "#verdict") == ["At risk"]
+    network.stop_process("second", signal.SIGKILL)
+
+
 def test_follows_a_live_network_through_failures(browser, network, live_feed):
     network.start_nodes()
     live_feed.start()

@@ -276,6 +276,8 @@ def test_the_totals_of_a_past_period_are_final_while_its_subscription_runs(netwo
     live_feed.wait_for_packets(250)
     running = read_report(network)
     assert running["clients"][0]["provisional"]
+    unfinished = read_report(network, "--to", "2100-01-01T00:00:00Z", expected_status=1)
+    assert unfinished["clients"][0]["provisional"] and unfinished["complete_until"] < unfinished["to"]
     billed = read_report(network, "--to", running["to"])["clients"]
     assert not billed[0]["provisional"] and billed[0]["released_bytes"] > 0
     live_feed.wait_for_packets(500)

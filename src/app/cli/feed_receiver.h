@@ -130,12 +130,10 @@ class FeedReceiver final : private SubscriberListener {
   void on_suspended(Instant now, const std::string& reason) override;
   void on_resumed(Instant now) override;
   OutputLosses get_output_losses() const override;
-  uint32_t get_host_id() const override { return host_id_; }
 
   const std::string feed_;
   const bool finishes_outputs_at_end_;
   const std::function<void()> on_change_;
-  uint32_t host_id_ = static_cast<uint32_t>(read_monotonic_clock_id());
   EventWriter events_;
   const FeedResources resources_;
   NodeMonitor& monitor_;

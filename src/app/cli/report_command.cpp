@@ -49,7 +49,16 @@ Result<RecordQuery> parse_query(const ReportArguments& arguments, WallTime now) 
                           arguments.feed.value_or("")};
   if (query.from >= query.to)
     return make_error("--from {} is not before --to {}", format_utc_time(query.from), format_utc_time(query.to));
-  return RecordQuery{std::min(query.from, now), std::min(query.to, now), query.client, query.feed, to.has_value()};
+  if (to) return RecordQuery{query.from, query.to, query.client, query.feed, true};
+  return RecordQuery{std::min(query.from, now), now, query.client, query.feed};
+}
+
+// The part of the period of `query` that can have records at `now`.
+RecordQuery select_elapsed_part(RecordQuery query, WallTime now) {
+  query.needs_final_totals &= query.to <= now;
+  query.from = std::min(query.from, now);
+  query.to = std::min(query.to, now);
+  return query;
 }
 
 std::string format_unix_seconds(std::chrono::sys_time<std::chrono::milliseconds> time) {
@@ -160,8 +169,10 @@ WallTime assess_answers(const NetworkConfig& config, const RecordQuery& query, s
 }
 
 ExitStatus run_report(const ReportArguments& arguments) {
-  const Result<RecordQuery> query = parse_query(arguments, read_wall_clock());
-  if (!query) return report_failure(ExitStatus::kBadUsage, query.error());
+  const WallTime start_time = read_wall_clock();
+  const Result<RecordQuery> period = parse_query(arguments, start_time);
+  if (!period) return report_failure(ExitStatus::kBadUsage, period.error());
+  const RecordQuery query = select_elapsed_part(*period, start_time);
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
   Ledger ledger;
@@ -171,23 +182,24 @@ ExitStatus run_report(const ReportArguments& arguments) {
   }
   // Archives have the history, and each region's gateways the newest counts.
   const bool has_archive = std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
-  std::vector<Answer> answers = collect_records(nodes, *query, has_archive, ledger);
+  std::vector<Answer> answers = collect_records(nodes, query, has_archive, ledger);
   if (answers.empty() && ledger.get_size() == 0) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
-  const WallTime covered_time = assess_answers(*config, *query, answers);
-  std::vector<Record> records = ledger.select_records(*query);
+  const WallTime covered_time = assess_answers(*config, query, answers);
+  std::vector<Record> records = ledger.select_records(query);
   // What the archives lack may be among the gateways' copies of other regions' records.
-  if (has_archive && find_complete_time(records, *query, covered_time) < query->to) {
+  if (has_archive && find_complete_time(records, query, covered_time) < query.to) {
     std::erase_if(nodes, [&](const NodeConfig* node) {
       return node->role != Role::kGateway || std::ranges::count(answers, node, &Answer::node) == 0;
     });
-    collect_records(nodes, *query, false, ledger);
-    records = ledger.select_records(*query);
+    collect_records(nodes, query, false, ledger);
+    records = ledger.select_records(query);
   }
-  json report = create_delivery_report(*config, records, *query, read_wall_clock());
-  add_complete_time(report, records, *query, covered_time);
+  if (period->to > query.to) spdlog::warn("--to {} is in the future", format_utc_time(period->to));
+  json report = create_delivery_report(*config, records, *period, read_wall_clock());
+  add_complete_time(report, records, *period, std::min(covered_time, query.to));
   report["sources"] = json::array();
   for (const Answer& answer : answers) {
     if (answer.coverage.pending_source.empty()) report["sources"].push_back(answer.node->name);

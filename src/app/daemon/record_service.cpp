@@ -155,8 +155,9 @@ bool RecordService::awaits_records(const RecordQuery& query, WallTime now) {
 
 void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<std::mutex>& lock) {
   const auto has_no_growing_span = [&] {
+    const SplitSelector selector(keeper_.get_ledger(), query.to);
     return std::ranges::none_of(keeper_.get_ledger().get_current_records(), [&](const auto& entry) {
-      return needs_split(*entry.second, query.to) && is_running(*entry.second, read_wall_clock()) &&
+      return selector.needs_split(*entry.second) && is_running(*entry.second, read_wall_clock()) &&
              query.matches(*entry.second);
     });
   };

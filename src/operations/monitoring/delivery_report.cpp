@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "operations/records/attribution.h"
+#include "operations/records/finality.h"
 #include "operations/records/record_coverage.h"
 
 namespace feedrelay {
@@ -43,8 +44,7 @@ struct Totals {
   uint64_t gap_count = 0;
   uint64_t gap_packets = 0;
   std::set<std::string> edges;
-  bool is_provisional =
-      false;  // The period has a part of a span that still grows, or of a silence that may yet be explained.
+  bool is_provisional = false;
 
   void add_totals(const Totals& other) {
     for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
@@ -53,7 +53,6 @@ struct Totals {
     released_bytes += other.released_bytes;
     gap_count += other.gap_count;
     gap_packets += other.gap_packets;
-    is_provisional |= other.is_provisional;
     edges.insert(other.edges.begin(), other.edges.end());
   }
 
@@ -107,8 +106,6 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
     totals.gap_packets += prorate(whole.gap_packets);
     totals.edges.insert(record.node);
-    totals.is_provisional |=
-        &record == timeline.back().record && (timeline.back().is_ongoing || record.status == RecordStatus::kSilent);
     if (outcome == Outcome::kIndeterminate) {
       const Gap* last = unknown_periods.empty() ? nullptr : &unknown_periods.back();
       if (last == nullptr || last->interval.record != &record || last->interval.end != interval.start)
@@ -171,13 +168,18 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
                             WallTime now, const RowSelection& selection) {
   const Attribution attribution(config, records, now);
   std::map<std::string, std::map<std::string, Totals>> totals_by_client;
+  // By client. A subscription can change the totals of a period in which it has no time yet.
+  std::map<std::string, std::set<std::string>> provisional_feeds;
   std::vector<Gap> gaps;
   std::vector<Gap> unknown_periods;
   for (auto first = records.begin(), last = first; first != records.end(); first = last) {
     last = std::find_if(first, records.end(), [&](const Record& record) { return record.series != first->series; });
     if (first->is_event()) continue;
     Totals totals;
-    add_timeline(attribution.build_timeline({first, last}), query, totals, gaps, unknown_periods);
+    const std::vector<Interval> timeline = attribution.build_timeline({first, last});
+    add_timeline(timeline, query, totals, gaps, unknown_periods);
+    if (find_final_time({first, last}, timeline, now) < query.to)
+      provisional_feeds[first->series.client].insert(first->subject);
     if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
   }
   for (std::vector<Gap>* rows : {&gaps, &unknown_periods})
@@ -186,9 +188,10 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   json clients = json::array();
   std::set<std::string> feeds{query.feed};
   for (auto& [client, totals_by_feed] : totals_by_client) {
-    Totals client_totals;
+    Totals client_totals{.is_provisional = !provisional_feeds[client].empty()};
     json feed_views = json::array();
     for (auto& [feed, totals] : totals_by_feed) {
+      totals.is_provisional = provisional_feeds[client].contains(feed);
       client_totals.add_totals(totals);
       feed_views.emplace_back(totals.create_view())["feed"] = feed;
       feeds.insert(feed);
@@ -203,7 +206,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
     return is_of_other_feed || event.start >= query.to || event.end + attribution.get_delay(event.end) < query.from;
   });
   return {{"from", query.from > WallTime{} ? json(format_utc_time(query.from)) : json()},
-          {"to", format_utc_time(std::min(query.to, now))},
+          {"to", format_utc_time(query.needs_final_totals ? query.to : std::min(query.to, now))},
           {"clients", std::move(clients)},
           {"gap_count", gaps.size()},
           {"gaps", create_newest(gaps, selection.gap_offset, selection.max_count, create_gap)},
@@ -217,6 +220,11 @@ void add_complete_time(json& report, std::span<const Record> records, const Reco
   report["complete_until"] = time >= query.to    ? report.at("to")
                              : time > query.from ? json(format_utc_time(time))
                                                  : json();
+  if (time >= query.to) return;
+  for (json& client : report.at("clients")) {
+    client["provisional"] = true;
+    for (json& feed : client.at("feeds")) feed["provisional"] = true;
+  }
 }
 
 }  // namespace feedrelay

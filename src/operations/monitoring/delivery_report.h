@@ -24,6 +24,7 @@ struct RowSelection {
 nlohmann::json create_delivery_report(const NetworkConfig& config, std::span<const Record> records,
                                       const RecordQuery& query, WallTime now, const RowSelection& selection = {});
 // Adds `complete_until` to the `report` of `records`, which have every change that was published up to `covered_time`.
+// Totals that are not complete become provisional.
 void add_complete_time(nlohmann::json& report, std::span<const Record> records, const RecordQuery& query,
                        WallTime covered_time);
 

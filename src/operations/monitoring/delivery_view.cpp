@@ -93,12 +93,15 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
     if (!is_unknown && (finding->outcome == Outcome::kIndeterminate ? is_unreported : is_gap(finding->outcome))) {
       add_subscription(outages[{finding->outcome, find_subject(*finding, *record, feed->second)}], *finding, *record,
                        is_unreported ? record->get_end() : record->start);
-      if (finding->outcome == Outcome::kIndeterminate) continue;
     }
+    const bool is_silent = !is_unknown && is_unreported && finding->outcome == Outcome::kIndeterminate;
+    // It has outlasted its match, or its SRT connection has ended.
+    if (is_silent && (!record->uncovered_silence || record->receiver_id != 0)) continue;
     for (SubscriptionCounts* counts :
          {&view.counts, &view.counts_by_region[record->region], &view.counts_by_feed[record->subject]}) {
       ++(is_unknown ? counts->unknown : counts->by_outcome[finding->outcome]);
       ++counts->total;
+      counts->silent += is_silent ? 1 : 0;
       counts->declared_rate += feed->second.bitrate;
       counts->affected += is_gap(finding->outcome) && !is_unknown ? 1 : 0;
     }

@@ -18,6 +18,7 @@ struct SubscriptionCounts {
   uint64_t total = 0;
   uint64_t affected = 0;
   uint64_t unknown = 0;  // Their region and their feed's are out of contact, and may be in contact with each other.
+  uint64_t silent = 0;   // They do not report, and their holders have other subscriptions of their feeds.
   DataRate declared_rate;
 
   uint64_t get_count(Outcome outcome) const { return by_outcome.contains(outcome) ? by_outcome.at(outcome) : 0; }
@@ -45,7 +46,7 @@ struct DeliveryView {
   std::map<std::string, std::set<std::string>> waiting_clients;  // By feed that is off air.
   std::set<std::string> unknown_feeds;                           // No gateway of their venue's region is in contact.
   std::map<std::string, Duration> air_times;                     // Of the feeds that are on air: at least this long.
-  std::optional<Outage> indeterminate;  // The silent subscriptions that may have ended. They are in no count.
+  std::optional<Outage> indeterminate;                           // The silent subscriptions that may have ended.
   std::map<std::string, WallTime> publisher_times;  // By feed: when a publisher was last heard, within a day.
   std::set<std::string> lost_standby_feeds;         // Off air, unless a standby that is not heard has input.
   std::set<std::string> unreachable_nodes;          // As their own regions have recorded.

@@ -26,6 +26,7 @@ json format_counts(const SubscriptionCounts& counts) {
           {"on_air_subscriptions", counts.get_count(Outcome::kOnAir)},
           {"waiting_subscriptions", counts.get_count(Outcome::kOffAir)},
           {"unknown_subscriptions", counts.unknown},
+          {"silent_subscriptions", counts.silent},
           {"affected_subscriptions", counts.affected}};
 }
 

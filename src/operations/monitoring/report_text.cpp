@@ -64,9 +64,7 @@ std::string format_report_text(const json& report) {
                        list_rows(report));
   const auto is_provisional = [](const json& client) { return client.at("provisional").get<bool>(); };
   if (std::any_of(report.at("clients").begin(), report.at("clients").end(), is_provisional))
-    text +=
-        "\nThe totals are provisional: the period has records of running or silent subscriptions that can still "
-        "change.\n";
+    text += "\nThe totals are provisional: the records of the period can still change.\n";
   json gaps = report.at("gaps");
   for (json& gap : gaps) {
     if (gap.at("ongoing").get<bool>()) gap["detail"] = format_cell(gap.at("detail")) + " (ongoing)";

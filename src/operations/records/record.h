@@ -13,6 +13,8 @@ namespace feedrelay {
 
 // A subscription that stays silent for this long counts as ended.
 inline constexpr Duration kMaxSilence = 1h;
+// The totals that a silent subscriber or publisher can change by its return are provisional for this long.
+inline constexpr Duration kMaxAccountDelay = 24h;
 // Only a frozen subscriber or a step of a clock exceeds kMaxSpanDuration.
 inline constexpr Duration kMaxRecordDuration = 7 * 24h;
 // The `end` of an open record is at most this old at other nodes than the one that writes it.
@@ -196,7 +198,10 @@ struct RecordQuery {
   bool matches(const Record& record) const {
     if (!region.empty() && region != record.region && (!record.is_event() || record.is_evidence())) return false;
     // The neighbours of an unreported interval, and the event that explains a gap, may lie outside the period.
-    if (record.get_end() + kMaxSilence < from || record.start - kMaxSilence > to) return false;
+    // So may the last record of a subscriber that can return.
+    const bool may_return = record.status == RecordStatus::kAbandoned && !record.is_event();
+    if (record.get_end() + (may_return ? kMaxAccountDelay : kMaxSilence) < from || record.start - kMaxSilence > to)
+      return false;
     return record.is_event() ||
            ((client.empty() || client == record.series.client) && (feed.empty() || feed == record.subject));
   }

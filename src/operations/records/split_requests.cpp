@@ -11,6 +11,13 @@ constexpr int kMaxBurstCount = 5;
 
 }  // namespace
 
+SplitSelector::SplitSelector(const Ledger& ledger, WallTime time) : time_(time) {
+  for (const auto& [series, record] : ledger.get_current_records()) {
+    if (!record->is_event()) break;
+    if (record->event == EventKind::kOffAir) off_air_feeds_.insert(record->subject);
+  }
+}
+
 void SplitRequests::request_split(WallTime time, WallTime now) {
   if (time <= now + CheckpointPublisher::kMaxRequestAge) requested_time_ = std::max(requested_time_, time);
 }

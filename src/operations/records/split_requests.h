@@ -2,22 +2,36 @@
 // therefore has the subscribers close the spans that contain its end.
 #pragma once
 
-#include "operations/records/record.h"
+#include <set>
+#include <string>
+
+#include "operations/records/ledger.h"
 
 namespace feedrelay {
 
-// True if the subscriber of `record` is to close it for a period that ends at `time`. A gap is not split: its packets
-// are counted only at its end.
-inline bool needs_split(const Record& record, WallTime time) {
-  return record.start < time && record.status == RecordStatus::kOpen && record.state == DeliveryState::kDelivering;
-}
+// The spans that are to be closed for a period that ends at `time`.
+class SplitSelector {
+ public:
+  SplitSelector() = default;
+  SplitSelector(const Ledger& ledger, WallTime time);
+
+  // A gap is not split, because its packets are counted only at its end. The wait for a feed that is off air is no gap.
+  bool needs_split(const Record& record) const {
+    return record.start < time_ && record.status == RecordStatus::kOpen && !record.is_event() &&
+           (record.state == DeliveryState::kDelivering || off_air_feeds_.contains(record.subject));
+  }
+
+ private:
+  WallTime time_;
+  std::set<std::string> off_air_feeds_;
+};
 
 class SplitRequests {
  public:
   void request_split(WallTime time, WallTime now);
   // The latest request, which this node passes on to the peers that it copies from.
   WallTime get_requested_time() const { return requested_time_; }
-  // A gateway calls it several times a second. Returns the time for needs_split, which lags behind frequent requests.
+  // A gateway calls it several times a second. Returns the time for SplitSelector, which lags behind frequent requests.
   WallTime update_split_time(WallTime now);
 
  private:

@@ -4,7 +4,6 @@
 
 #include "core/security/rights.h"
 #include "operations/records/attribution.h"
-#include "operations/records/split_requests.h"
 
 namespace feedrelay {
 namespace {
@@ -18,8 +17,7 @@ constexpr Duration kCheckpointSpacing = 50ms;
 // A larger difference is a step of this node's clock, or drift of the subscriber's.
 constexpr Duration kMaxClockDifference = 2s;
 constexpr Duration kMaxAge = 10 * 365 * 24h;
-// A subscriber whose host still reports another subscription of the feed is dead or frozen, and not cut off. After this
-// silence it counts as ended.
+// An SRT connection whose receiver has another one counts as ended after this silence.
 constexpr Duration kDuplicateTimeout = 8s;
 
 // A client, a feed and Record::receiver_id.
@@ -125,7 +123,7 @@ bool SubscriptionRecorder::extend_record(Instant now, const ForwardedReport& for
 }
 
 void SubscriptionRecorder::request_split(const Record& record, const Subscription& subscription) const {
-  if (needs_split(record, split_time_))
+  if (split_selector_.needs_split(record))
     send_(subscription.edge,
           encode_message(DeliveryAcknowledgement{subscription.peer, record.series.id, 0, record.index}));
 }
@@ -189,7 +187,6 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
     subscription.acceptance_time = acceptance_time;
   subscription.edge = edge;
   subscription.peer = forwarded.peer;
-  subscription.host_id = report.host_id;
   if (subscription.record == nullptr || subscription.record->status == RecordStatus::kSilent)
     subscription.contact_start = std::max(*subscription.acceptance_time, time.wall_time - kDeliveryReportInterval);
   subscription.heard_time = time.now;
@@ -419,36 +416,29 @@ void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const 
 // an SRT connection, only another one of the same receiver counts.
 void SubscriptionRecorder::review_duplicates(const ClockReading& time,
                                              const std::vector<const Record*>& silent_records) {
-  struct Others {
-    WallTime contact_start = WallTime::max();
-    std::set<uint32_t> host_ids;
-  };
-  std::map<Receiver, Others> others;
-  for (const Record* record : silent_records) others.try_emplace(get_receiver(*record));
+  // Of the other subscriptions: the earliest.
+  std::map<Receiver, WallTime> contact_starts;
+  for (const Record* record : silent_records) contact_starts.try_emplace(get_receiver(*record), kOngoing);
   for (const auto& [series, subscription] : subscriptions_) {
     const Record* record = subscription.record.get();
     if (record == nullptr || record->status != RecordStatus::kOpen || time.now - subscription.heard_time > kOverdueTime)
       continue;
-    const auto entry = others.find(get_receiver(*record));
-    if (entry == others.end()) continue;
-    entry->second.contact_start = std::min(entry->second.contact_start, subscription.contact_start);
-    entry->second.host_ids.insert(subscription.host_id);
+    const auto entry = contact_starts.find(get_receiver(*record));
+    if (entry != contact_starts.end()) entry->second = std::min(entry->second, subscription.contact_start);
   }
   std::vector<Record> changed_records;
   for (const Record* record : silent_records) {
-    const Others& other = others.at(get_receiver(*record));
-    if (other.host_ids.empty()) continue;
+    const WallTime contact_start = contact_starts.at(get_receiver(*record));
+    if (contact_start == kOngoing) continue;
     const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
-    const uint32_t host_id = subscriptions_.at(record->series).host_id;
     // Not at the first review, in which the other one may turn out to be its replacement.
-    const bool has_ended =
-        record->uncovered_silence && host_id != 0 && other.host_ids.contains(host_id) && silence >= kDuplicateTimeout;
+    const bool has_ended = record->uncovered_silence && record->receiver_id != 0 && silence >= kDuplicateTimeout;
     if (record->uncovered_silence && !has_ended) continue;
     Record& changed =
         changed_records.emplace_back(change_status(*record, has_ended ? RecordStatus::kAbandoned : record->status));
     if (has_ended) changed.silence = silence;
     changed.uncovered_silence =
-        record->uncovered_silence.value_or(std::clamp<Duration>(other.contact_start - record->get_end(), 0s, silence));
+        record->uncovered_silence.value_or(std::clamp<Duration>(contact_start - record->get_end(), 0s, silence));
   }
   for (const Record& record : changed_records) ledger_.merge(record);
 }

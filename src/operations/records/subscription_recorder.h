@@ -13,6 +13,7 @@
 #include "operations/records/ledger.h"
 #include "operations/records/record_messages.h"
 #include "operations/records/record_quota.h"
+#include "operations/records/split_requests.h"
 
 namespace feedrelay {
 
@@ -45,8 +46,8 @@ class SubscriptionRecorder {
   bool has_unheard_subscription() const;
   // This node could not have received reports until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
-  // The leader has the subscribers close their spans of delivery that began before `time`.
-  void set_split_time(WallTime time) { split_time_ = time; }
+  // The leader has the subscribers close their spans that began before `time`. Call it before each review.
+  void set_split_time(WallTime time) { split_selector_ = {ledger_, time}; }
   void set_revocation_check(RevocationCheck is_revoked) { is_revoked_ = std::move(is_revoked); }
   void set_feed_lookup(FeedLookup find_feed) { find_recorded_feed_ = std::move(find_feed); }
 
@@ -59,7 +60,6 @@ class SubscriptionRecorder {
     std::optional<WallTime> acceptance_time;  // Unset if only other gateways have heard the subscriber.
     std::string edge;
     PeerId peer{};
-    uint32_t host_id = 0;
     WallTime contact_start;  // It has reported without a silence since then.
     // The spans before this index have been recorded since closed_time.
     uint32_t closed_end = 0;
@@ -107,7 +107,7 @@ class SubscriptionRecorder {
   RecordQuota quota_;
   ShortageLog shortages_;
   Instant listen_time_ = kLongAgo;
-  WallTime split_time_;
+  SplitSelector split_selector_;
   bool is_leader_ = false;
 };
 

@@ -62,17 +62,19 @@ TEST_F(DeliveryRecordsTest, ANewSubscriptionEndsTheSilenceOfOneOldOne) {
   EXPECT_NEAR(totals["unknown_seconds"], 5, 1);
 }
 
-TEST_F(DeliveryRecordsTest, ADeadDuplicateOnAHostThatStillReportsEndsWithoutAGap) {
+TEST_F(DeliveryRecordsTest, ASilentDuplicateOnAHostThatStillReportsStaysInTheTotal) {
   add_subscriber("far", "b-edge");
   subscribers_[1].host_id = subscribers_[2].host_id = 7;
   run_for(5s);
   subscribers_[1].is_reporting = false;
   run_for(1min);
   EXPECT_THAT(seen_outages_, IsEmpty());
-  EXPECT_FALSE(create_view().indeterminate);
+  EXPECT_THAT(create_view().indeterminate.value().clients, ElementsAre("far"));
+  EXPECT_EQ(create_view().counts.total, 3);
+  EXPECT_EQ(create_view().counts.silent, 1);
   const json totals = create_report({.client = "far"})["clients"][0];
   EXPECT_EQ(totals["availability"], 1);
-  EXPECT_NEAR(totals["unknown_seconds"], 8, 0.3);
+  EXPECT_NEAR(totals["unknown_seconds"], 60.5, 0.6);
 
   // It was only frozen.
   start_span(subscribers_[1], DeliveryState::kHost);

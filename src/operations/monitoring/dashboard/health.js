@@ -70,10 +70,12 @@ function describeState(view) {
 export function renderHealth(view) {
   const { subscriptions, on_air_subscriptions: onAirCount, affected_subscriptions: affectedCount } = view;
   const unknownCount = view.unknown_subscriptions ?? 0;
-  const waitingCount = subscriptions - onAirCount - affectedCount - unknownCount;
+  const silentCount = view.silent_subscriptions ?? 0;
+  const waitingCount = subscriptions - onAirCount - affectedCount - unknownCount - silentCount;
   const summary = [
     `${widgets.formatQuantity(subscriptions, "subscription")}: ${widgets.formatCount(onAirCount)} on air`,
     `${widgets.formatCount(affectedCount)} without packets`,
+    ...(silentCount ? [`${widgets.formatCount(silentCount)} silent`] : []),
     ...(unknownCount ? [`${widgets.formatCount(unknownCount)} unknown`] : []),
     ...(waitingCount ? [`${widgets.formatCount(waitingCount)} starting or off air`] : []),
   ];

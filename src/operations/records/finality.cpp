@@ -1,0 +1,56 @@
+#include "operations/records/finality.h"
+
+#include <algorithm>
+
+#include "operations/records/network_history.h"
+
+namespace feedrelay {
+namespace {
+
+// True if the subscriber may send a later version of `last`, and further spans.
+bool may_continue(const Record& last, const Interval& last_interval, WallTime now) {
+  if (last.status == RecordStatus::kFinal) return false;
+  if (last.status != RecordStatus::kAbandoned) return last_interval.is_ongoing || last.status != RecordStatus::kOpen;
+  // A final report leaves no certificate in its record. A disconnection is the final report of an SRT connection.
+  return last.certificate && last.state != DeliveryState::kDisconnected && now < last.get_end() + kMaxAccountDelay;
+}
+
+// The first record to which a later span can assign missed packets: those of a blackout are counted only at its end.
+const Record* find_first_uncounted_record(std::span<const Record> series) {
+  size_t index = series.size() - 1;
+  while (index > 0 && series[index].state != DeliveryState::kDelivering && series[index].gap_packets == 0) --index;
+  return &series[index];
+}
+
+// True if a publisher that is out of contact may yet tell what it sent, or that it had ended the feed.
+bool awaits_publisher(const Finding& finding) {
+  const Event* event = finding.event;
+  return event != nullptr && event->end == kOngoing &&
+         (event->kind == EventKind::kPublisherLost || event->kind == EventKind::kVenueUnreachable ||
+          event->kind == EventKind::kStandbyLost);
+}
+
+}  // namespace
+
+WallTime find_final_time(std::span<const Record> series, std::span<const Interval> timeline, WallTime now) {
+  const bool is_continued = may_continue(series.back(), timeline.back(), now);
+  WallTime time = is_continued ? series.back().start : kOngoing;
+  const Record* first_uncounted = find_first_uncounted_record(series);
+  // The subscriber may still send the spans that are missing after `record`, or the end of that.
+  const auto is_incomplete = [&](const Record& record) {
+    return &record != &series.back() &&
+           (record.status != RecordStatus::kClosed || std::next(&record)->index != record.index + 1);
+  };
+  for (const Interval& interval : timeline) {
+    const bool is_gap_interval = is_gap(interval.finding.outcome);
+    const bool awaits_count =
+        is_continued && is_gap_interval && interval.may_have_packets && interval.record >= first_uncounted;
+    const bool awaits_events = is_gap_interval && now < interval.start + kDetectionTime;
+    const bool awaits_account = now < interval.end + kMaxAccountDelay &&
+                                (awaits_publisher(interval.finding) || is_incomplete(*interval.record));
+    if (awaits_count || awaits_events || awaits_account) time = std::min(time, interval.start);
+  }
+  return time;
+}
+
+}  // namespace feedrelay

@@ -1,0 +1,109 @@
+// Totals that are not provisional do not change, and those that cannot change are not provisional.
+#include <gtest/gtest-spi.h>
+
+#include "tests/operations/monitoring/record_network.h"
+
+namespace feedrelay::records_test {
+namespace {
+
+class FinalTotalsTest : public DeliveryRecordsTest {
+ protected:
+  void SetUp() override {
+    DeliveryRecordsTest::SetUp();
+    subscribers_[1].certificate = {.serial = 1, .expiry = kStart + 48h};
+    run_for(5s);
+  }
+  void receive_acknowledgement(const DeliveryAcknowledgement& acknowledgement) override {
+    Subscriber& subscriber = subscribers_[acknowledgement.subscription_id];
+    if (subscriber.is_reporting && acknowledgement.split_index == subscriber.closed_spans.size())
+      start_span(subscriber, subscriber.state);
+    subscriber.report_time = now_;
+  }
+  // As `report --to` with the current time.
+  RecordQuery end_period() {
+    const WallTime end = get_time().wall_time;
+    keepers_.at(viewer_).request_split(end, end);
+    run_for(5s);
+    return {.to = end, .client = "far", .needs_final_totals = true};
+  }
+  json get_totals(const RecordQuery& query) { return create_report(query)["clients"][0]; }
+  json get_later_totals(const RecordQuery& query, Duration delay) {
+    const std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_records(query);
+    return create_delivery_report(*config_, records, query, get_time().wall_time + delay)["clients"][0];
+  }
+};
+
+TEST_F(FinalTotalsTest, AReplacedSubscriberKeepsTheTotalsProvisionalUntilItReturns) {
+  subscribers_[1].is_reporting = false;
+  run_for(5s);
+  add_subscriber("far", "b-edge");
+  run_for(10s);
+  const RecordQuery query = end_period();
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+  EXPECT_TRUE(get_totals({query.to - 2s, query.to, "far"})["provisional"]);
+  EXPECT_FALSE(get_later_totals(query, kMaxAccountDelay)["provisional"]);
+
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  subscribers_[1].is_reporting = true;
+  run_for(5s);
+  EXPECT_FALSE(get_totals(query)["provisional"]);
+}
+
+// Known issue. Such a return needs a longer kMaxAccountDelay, or gateways that reject the account.
+TEST_F(FinalTotalsTest, ASubscriberThatReturnsAfterADayChangesNoFinalTotals) {
+  subscribers_[1].is_reporting = false;
+  run_for(5s);
+  add_subscriber("far", "b-edge");
+  run_for(10s);
+  const RecordQuery query = end_period();
+  const json totals = get_later_totals(query, kMaxAccountDelay);
+  now_ += kMaxAccountDelay;
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  subscribers_[1].is_reporting = true;
+  run_for(10s);
+  const bool is_unchanged = totals["provisional"] || totals == get_totals(query);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unchanged), "is_unchanged");
+}
+
+TEST_F(FinalTotalsTest, AClosedSpanOfABlackoutIsProvisionalUntilTheBlackoutEnds) {
+  const RecordQuery earlier_query = end_period();
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(5s);
+  const RecordQuery query = end_period();
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(10s);
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+  EXPECT_FALSE(get_totals(earlier_query)["provisional"]);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(5s);
+  EXPECT_FALSE(get_totals(query)["provisional"]);
+}
+
+TEST_F(FinalTotalsTest, TheWaitAfterAMatchIsFinalAndTheNextMatchLeavesItUnchanged) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(10s);
+  const RecordQuery query = end_period();
+  const json totals = get_totals(query);
+  EXPECT_FALSE(totals["provisional"]);
+  EXPECT_NEAR(totals["off_air_seconds"], 10, 0.2);
+
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(10s);
+  EXPECT_EQ(get_totals(query), totals);
+}
+
+TEST_F(FinalTotalsTest, IncompleteTotalsAreProvisional) {
+  const RecordQuery query = end_period();
+  json report = create_report(query);
+  ASSERT_FALSE(report["clients"][0]["provisional"]);
+  add_complete_time(report, {}, query, query.to - 1s);
+  EXPECT_TRUE(report["clients"][0]["provisional"]);
+  EXPECT_TRUE(report["clients"][0]["feeds"][0]["provisional"]);
+}
+
+}  // namespace
+}  // namespace feedrelay::records_test
