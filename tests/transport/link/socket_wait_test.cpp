@@ -25,11 +25,11 @@ class SocketWaitTest : public testing::Test {
   }
 
   // Returns the offset of the publisher's clock, whose true value is zero, after the link's first progress message.
-  Duration measure_clock_offset(Duration local_wait, Duration upstream_wait) {
+  Duration measure_clock_offset(Duration local_wait, Duration upstream_wait, Duration upstream_error = 0s) {
     network_.wait = local_wait;
     LinkProgress progress = relay_.make_progress();
     progress.echo = Echo{relay_.now - upstream_wait - kOneWayDelay, relay_.now};
-    progress.echo_wait_ms = static_cast<uint16_t>(upstream_wait / 1ms);
+    progress.echo_wait_ms = static_cast<uint16_t>((upstream_wait + upstream_error) / 1ms);
     relay_.now += kOneWayDelay + local_wait;
     EXPECT_TRUE(relay_.receive_progress(progress));
     const Epoch* epoch = relay_.feed.find_epoch(relay_.epoch);
@@ -43,6 +43,8 @@ class SocketWaitTest : public testing::Test {
 TEST_F(SocketWaitTest, AWaitAtTheUpstreamMakesNoSlotEarly) { EXPECT_EQ(measure_clock_offset(0s, kSocketWait), 0s); }
 
 TEST_F(SocketWaitTest, ALocalWaitMakesNoSlotLate) { EXPECT_EQ(measure_clock_offset(kSocketWait, 0s), 0s); }
+
+TEST_F(SocketWaitTest, AWaitThatExceedsTheRoundTripMovesNoSlot) { EXPECT_EQ(measure_clock_offset(0s, 0s, 1s), 0s); }
 
 TEST_F(SocketWaitTest, TheEchoOfAReportHasItsWait) {
   TestRelay::Downstream& downstream = relay_.add_downstream(false);
