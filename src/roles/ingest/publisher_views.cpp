@@ -91,7 +91,8 @@ PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed,
                      .is_reserved = now - views.reservation_time < 2 * get_standby_timeout(delay_)};
   if (view.has_standby) view.standby_run = views.standby_run;
   const Feed* packets = find_feed(feed);
-  if (packets != nullptr && packets->demand.first_slot != kNever)
+  // An ingest that sheds the feed does not request its packets, from any publisher.
+  if (packets != nullptr && packets->demand.first_slot != kNever && packets->get_offer().shortage == Shortage::kNone)
     view.missing_time = packets->get_first_missing_slot(now) - delay_;
   return view;
 }

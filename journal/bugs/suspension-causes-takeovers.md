@@ -1,0 +1,11 @@
+# Two healthy publishers replaced each other while their feed was suspended
+
+**Found by** a model-run tester.
+
+**Symptom.** Up to 13 takeovers in 18 s. Nobody reported the packets of those short epochs as a gap.
+
+**Cause.** An ingest that sheds a feed stops requesting it, and still told the standby that it lacked requested packets.
+
+**Fix.** It reports no stall while it sheds the feed. A standby meanwhile takes over only from a publisher that is silent or lacks input.
+
+**Test.** `PublisherViews.AnIngestThatShedsAFeedReportsNoStallOfItsPublisher`.
