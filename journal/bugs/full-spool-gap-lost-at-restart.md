@@ -11,3 +11,6 @@
 **Test.** `Saving.PacketsThatAFullSpoolDroppedBeforeARestartAreReplayedAsAGap`.
 
 **Limit.** A disk that is read-only, or has no free inode, cannot record them.
+
+A failed write of the bounds is now repeated, so they are stored if the disk recovers before the process exits. Otherwise no fix is possible: with a read-only disk and no archive in reach,
+nothing outlives the process. `SpoolFiles.PacketsThatAReadOnlySpoolDroppedBeforeARestartAreReplayedAsAGap` is expected to fail.

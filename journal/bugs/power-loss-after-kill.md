@@ -15,3 +15,8 @@ A restarted publisher syncs every segment that it finds before it uses it (`Savi
 **Fixed later** for input that only the spool has. The spool is synced every 50 ms once no archive's live end has advanced for 0.5 s. The publisher's own verdict on its ingests takes
 2.5 s, which is too late. A limit on the packets' age would make all spools sync whenever a host is overloaded, which [save-lag.md](../save-lag.md) found to slow the archives; a late path still advances.
 The test passes, also with a cut of the live path alone. The first 0.6 s after a cut, and input before a SIGKILL that no process syncs, can still be lost in a power loss.
+
+**Fixed later** for a late live path. A packet that no archive has after 0.5 s causes a sync at most every 0.5 s, so a power loss costs 0.6 s instead of up to 3 s
+(`SpoolFiles.APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds`). The cost is two syncs a second, and a write of the whole feed, while the path is that late.
+The new timing changed seed 0 of `RandomFaults.SavedPacketsAreLostWithoutSyncs`, whose archives ignore syncs. It then reported the gaps of epochs that all archives had lost in another order,
+as seeds 33 and 34 did before. Nothing is stored that could order those, so that control no longer checks the order of gaps.

@@ -94,7 +94,9 @@ class FaultRun {
     }
     heal();
     const bool is_drained = cluster_.wait_until_saved(20s);
-    const ReplayRecord replay = cluster_.replay();
+    ReplayRecord replay;
+    replay.has_ordered_gaps = !ignores_syncs_;
+    cluster_.replay(replay, {.selection = {TestCluster::kFeed}});
     if (!ignores_syncs_) {
       EXPECT_TRUE(is_drained);
       EXPECT_EQ(count_difference(subtract_packets(cluster_.published, possibly_deleted_), cluster_.saved), 0U);
@@ -237,6 +239,7 @@ class FaultRun {
   void check_replay(const Selection& selection) {
     const EpochRanges saved = subtract_packets(cluster_.saved, possibly_deleted_);
     ReplayRecord record;
+    record.has_ordered_gaps = !ignores_syncs_;
     cluster_.replay(record, {.selection = selection, .timeout = 3s});
     if (!record.is_complete() || ignores_syncs_) return;
     ++counts_.complete_replays;

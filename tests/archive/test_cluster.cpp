@@ -32,7 +32,7 @@ void ReplayRecord::on_packet(Instant now, const PacketHeader& header, Bytes payl
 }
 
 void ReplayRecord::on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) {
-  check_order(epoch, range.begin);
+  if (has_ordered_gaps) check_order(epoch, range.begin);
   gaps[epoch].add(range);
 }
 

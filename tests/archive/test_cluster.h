@@ -27,6 +27,7 @@ struct ReplayRecord final : FollowListener {
   bool is_complete() const { return result.has_value() && result->outcome == ReplayOutcome::kComplete; }
 
   std::function<void(const PacketHeader& header)> on_each_packet;
+  bool has_ordered_gaps = true;  // Nothing orders the gaps of epochs whose timestamps all archives have lost.
   Duration packet_interval{};
   Instant packet_time = kLongAgo;
   Listing listing;

@@ -47,7 +47,7 @@ void EpochRecordFile::start_load() {
         return;
       }
       load_error_.reset();
-      is_loaded_ = is_idle_ = true;
+      is_loaded_ = true;
       records_ = *loaded;
     };
   });
@@ -58,15 +58,14 @@ Instant EpochRecordFile::poll(Instant now) {
   return retry_time_;
 }
 
-// Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
-void EpochRecordFile::start_write(EpochRecords records) {
-  if (!is_idle_ || records == records_) return;
-  is_idle_ = false;
+// Uses the read queue, so that its sync does not delay the packets' writes.
+void EpochRecordFile::start_write(Instant now, EpochRecords records) {
+  if (!is_loaded_ || !write_state_.is_write_due(now, !write_state_.has_failed() && records != records_)) return;
+  write_state_.start_write();
   disk_.submit(DiskQueue::kRead, [this, records = std::move(records)](FileSystem& file_system) {
-    store_records(file_system, records);
-    return [this, records](Instant /*now*/) {
-      is_idle_ = true;
-      records_ = records;
+    return [this, records, result = store_records(file_system, records)](Instant end_time) {
+      write_state_.finish_write(end_time, result);
+      if (result) records_ = records;
     };
   });
 }

@@ -1,6 +1,7 @@
 // The spool's file of epoch records, from which a later publisher saves leftover packets as this one would have.
 #pragma once
 
+#include "archive/save/file_write_state.h"
 #include "archive/storage/disk.h"
 #include "core/feed/publication_state.h"
 
@@ -16,11 +17,12 @@ class EpochRecordFile {
 
   bool is_loaded() const { return is_loaded_; }
   const std::optional<Error>& get_load_error() const { return load_error_; }
-  bool is_idle() const { return is_idle_; }
-  // What the file held at first, and then what the last finished write has stored or failed to store.
+  bool is_idle() const { return is_loaded_ && !write_state_.is_writing(); }
+  bool has_write_failed() const { return write_state_.has_failed(); }
+  // What the file held at first, and then what the last successful write has stored.
   const EpochRecords& get_records() const { return records_; }
-  // Replaces the file, or removes it if `records` is empty. Does nothing unless is_idle.
-  void start_write(EpochRecords records);
+  // Replaces the file, or removes it if `records` is empty. Does nothing unless is_idle, or soon after a failure.
+  void start_write(Instant now, EpochRecords records);
 
  private:
   void start_load();
@@ -28,7 +30,7 @@ class EpochRecordFile {
   Disk& disk_;
   EpochRecords records_;
   bool is_loaded_ = false;
-  bool is_idle_ = false;
+  FileWriteState write_state_;
   std::optional<Error> load_error_;
   Instant retry_time_ = kNever;
 };

@@ -343,7 +343,7 @@ EpochRecord Spool::get_record(EpochId epoch) const {
 
 // Air time changes continuously, and is written only together with a sync. A change of clock and a cut are written at
 // once.
-void Spool::write_records(bool needs_air_time) {
+void Spool::write_records(Instant now, bool needs_air_time) {
   // A finalized record no longer shows that its timestamps were unconfirmed. Only the epoch's mark does.
   if (!has_adopted_ || (!finalized_records_.empty() && !marks_.is_stored())) return;
   const bool keeps_all = log_.has_incomplete_segments();  // They may hold packets of any recorded epoch.
@@ -355,8 +355,8 @@ void Spool::write_records(bool needs_air_time) {
     return !is_clock_stored(epoch) || !is_cut_stored(epoch) ||
            (is_tentative(epoch) && !record_file_.get_records().contains(epoch));
   };
-  if (!needs_air_time && std::ranges::none_of(record_file_.get_records(), is_saved) &&
-      std::ranges::none_of(epochs, is_stale)) {
+  if (!needs_air_time && !record_file_.has_write_failed() &&
+      std::ranges::none_of(record_file_.get_records(), is_saved) && std::ranges::none_of(epochs, is_stale)) {
     return;
   }
   EpochRecords records = keeps_all ? record_file_.get_records() : EpochRecords{};
@@ -364,7 +364,7 @@ void Spool::write_records(bool needs_air_time) {
     records.erase(epoch);
     if (get_record(epoch) != EpochRecord{} || is_tentative(epoch)) records[epoch] = get_record(epoch);
   }
-  record_file_.start_write(std::move(records));
+  record_file_.start_write(now, std::move(records));
 }
 
 // Sorted.
@@ -391,6 +391,10 @@ bool Spool::is_clock_stored(EpochId epoch) const {
          get_clock(stored == record_file_.get_records().end() ? EpochRecord{} : stored->second);
 }
 
+bool Spool::are_records_blocked() const {
+  return record_file_.has_write_failed() || (!finalized_records_.empty() && marks_.has_write_failed());
+}
+
 bool Spool::is_cut_stored(EpochId epoch) const {
   const auto stored = record_file_.get_records().find(epoch);
   return (stored != record_file_.get_records().end() && stored->second.air_time.get_cut()) ||
@@ -409,21 +413,26 @@ bool Spool::needs_sync(Instant now) const {
   return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
 }
 
-bool Spool::has_only_copy(Instant now) const {
-  if (tentative_.get_start_time() < now - kLiveStallTimeout) return true;
-  if (!current_epoch_ || now - live_progress_time_ < kLiveStallTimeout) return false;
+// Empty unless an old packet has no copy at an archive. A late live path may be due to a busy disk, so its syncs are
+// only as frequent as the same bound on the loss requires.
+std::optional<Duration> Spool::find_only_copy_sync_interval(Instant now) const {
+  if (tentative_.get_start_time() < now - kLiveStallTimeout) return kOnlyCopySyncInterval;
+  if (!current_epoch_) return {};
   const RangeSet undelivered = select_unsaved(*current_epoch_, {{live_end_, kEndOfSequences}});
-  return !undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty();
+  if (undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty()) return {};
+  return now - live_progress_time_ < kLiveStallTimeout ? kLiveStallTimeout : kOnlyCopySyncInterval;
 }
 
 // Returns when to call it again.
 Instant Spool::sync_only_copy(Instant now) {
-  if (!log_.has_unsynced_commit() || !has_only_copy(now)) return kNever;
-  if (now >= only_copy_sync_time_ + kOnlyCopySyncInterval) {
+  const std::optional<Duration> interval =
+      log_.has_unsynced_commit() ? find_only_copy_sync_interval(now) : std::nullopt;
+  if (!interval) return kNever;
+  if (now >= only_copy_sync_time_ + *interval) {
     only_copy_sync_time_ = now;
     log_.start_sync();
   }
-  return log_.has_unsynced_commit() ? only_copy_sync_time_ + kOnlyCopySyncInterval : kNever;
+  return log_.has_unsynced_commit() ? only_copy_sync_time_ + *interval : kNever;
 }
 
 Instant Spool::poll(Instant now) {
@@ -439,7 +448,7 @@ Instant Spool::poll(Instant now) {
     is_syncing = needs_sync(now);
     if (is_syncing) log_.start_sync();
   }
-  write_records(is_syncing);
+  write_records(now, is_syncing);
   if (std::exchange(recorded_unspooled_count_, get_unspooled_count()) != get_unspooled_count()) marks_.record_bounds();
   marks_.poll(now);
   links_.poll(now);
@@ -484,8 +493,8 @@ bool Spool::may_have_unoffered_input(Instant now) const {
   return now < start_time_ + kMaxFirstInputDelay || publication_->waiting_epoch;
 }
 
-// No archive gets a packet whose timestamp may still change, here or after a crash. Only a disk that hangs is not
-// waited for, because the packets may have no other copy than in memory.
+// No archive gets a packet whose timestamp may still change, here or after a crash. Only a disk that hangs or fails
+// is not waited for, because the packets may have no other copy than in memory.
 OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_end) const {
   const auto unsaved = unsaved_.find(epoch);
   OfferedEpoch offered{.epoch = epoch,
@@ -495,8 +504,8 @@ OfferedEpoch Spool::describe_epoch(Instant now, EpochId epoch, Sequence overdue_
                                                                   : kEndOfSequences,
                        .air_time = get_record(epoch).air_time};
   if (is_tentative(epoch)) offered.epoch_start.reset();  // The marks have it.
-  const bool awaits_record =
-      unsaved != unsaved_.end() && !is_clock_stored(epoch) && disk_.get_max_job_age(now) < kStallTimeout;
+  const bool awaits_record = unsaved != unsaved_.end() && !is_clock_stored(epoch) && !are_records_blocked() &&
+                             disk_.get_max_job_age(now) < kStallTimeout;
   if (get_record(epoch).provisional_clock || awaits_record) return offered;
   offered.marks = marks_.describe_epoch(epoch, get_timestamp_correction(epoch));
   if (offered.marks) {
@@ -650,9 +659,9 @@ std::string Spool::describe_discarded_input(Instant now) const {
 
 bool Spool::is_drained() const {
   return unsaved_.empty() && marks_.is_drained() &&
-         (log_.get_open_error() ||
-          (has_adopted_ && tentative_.list_epochs().empty() && log_.is_idle() && !log_.has_incomplete_segments() &&
-           links_.is_stored() && record_file_.is_idle() && record_file_.get_records().empty()));
+         (log_.get_open_error() || (has_adopted_ && tentative_.list_epochs().empty() && log_.is_idle() &&
+                                    !log_.has_incomplete_segments() && links_.is_idle() && record_file_.is_idle() &&
+                                    (record_file_.get_records().empty() || are_records_blocked())));
 }
 
 std::string Spool::describe_failure(Instant now) const {

@@ -101,15 +101,17 @@ class Spool {
   void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
-  bool has_only_copy(Instant now) const;
+  std::optional<Duration> find_only_copy_sync_interval(Instant now) const;
   Instant sync_only_copy(Instant now);
   Duration measure_clock_lag(Duration host_offset) const;
   void count_discarded_input(Instant now, WallTime wall_time);
   bool is_clock_stored(EpochId epoch) const;
+  // True if a write that the epoch records depend on has failed.
+  bool are_records_blocked() const;
   bool is_cut_stored(EpochId epoch) const;
   std::vector<EpochId> list_recorded_epochs() const;
   bool is_tentative(EpochId epoch) const;
-  void write_records(bool needs_air_time);
+  void write_records(Instant now, bool needs_air_time);
   const StreamIndex& get_stream(EpochId epoch) const { return log_.get_index().get_stream({feed_, epoch}); }
   // Holds the packets that were written ahead without a final keyframe flag. The log cannot replace a packet.
   StreamKey get_provisional_stream(EpochId epoch) const { return {provisional_feed_, epoch}; }

@@ -42,7 +42,13 @@ void SpoolLinks::poll(Instant now) {
 void SpoolLinks::copy_records(Instant now, const SpoolMarks& marks) {
   if (publication_ == nullptr) return;
   marks.visit_epochs([&](EpochId epoch, const EpochMarks& /*epoch_marks*/) { copy_record(now, epoch); });
-  if (publication_->stamped_epoch) copy_record(now, publication_->stamped_epoch->id);
+  if (const std::optional<EpochId> epoch = find_starting_epoch()) copy_record(now, *epoch);
+}
+
+std::optional<EpochId> SpoolLinks::find_starting_epoch() const {
+  if (publication_ == nullptr || !publication_->stamped_epoch) return {};
+  const EpochId epoch = publication_->stamped_epoch->id;
+  return history_.last_position && history_.last_position->epoch == epoch ? std::nullopt : std::optional(epoch);
 }
 
 void SpoolLinks::copy_record(Instant now, EpochId epoch) {
@@ -69,6 +75,7 @@ void SpoolLinks::write_changes(Instant now, const SpoolMarks& marks, const Corre
         advance_position(epochs_.at(epoch), epoch_marks, get_timestamp_correction);
     });
     initial_history_ = history_;
+    initial_history_->is_lower_bound = history_.last_position && epochs_.contains(history_.last_position->epoch);
   }
   marks.visit_epochs([&](EpochId epoch, const EpochMarks& epoch_marks) {
     const auto linked = epochs_.find(epoch);
@@ -78,15 +85,18 @@ void SpoolLinks::write_changes(Instant now, const SpoolMarks& marks, const Corre
       link->spool_id = history_.spool_id;
     advance_position(linked->second, epoch_marks, get_timestamp_correction);
   });
-  if (publication_ != nullptr && publication_->stamped_epoch && epochs_.contains(publication_->stamped_epoch->id))
-    epochs_.at(publication_->stamped_epoch->id).is_in_use = true;
+  if (const std::optional<EpochId> epoch = find_starting_epoch(); epoch && epochs_.contains(*epoch))
+    epochs_.at(*epoch).is_in_use = true;
+  // The file lacks the epoch of the last position only if that one's own publisher has saved its end.
+  if (initial_history_->is_lower_bound && history_.last_position->epoch == initial_history_->last_position->epoch)
+    epochs_.at(history_.last_position->epoch).is_in_use = true;
   for (auto linked = epochs_.begin(); linked != epochs_.end();) {
     const bool is_kept = std::exchange(linked->second.is_in_use, false);
     has_changed_ |= !is_kept;
     linked = is_kept ? std::next(linked) : epochs_.erase(linked);
   }
-  if (!is_writing_ && (has_changed_ || (has_advanced_ && is_log_empty && now >= write_time_ + kMinPositionInterval)))
-    start_write(now);
+  const bool is_position_due = has_advanced_ && is_log_empty && now >= write_time_ + kMinPositionInterval;
+  if (write_state_.is_write_due(now, has_changed_ || is_position_due)) start_write(now);
 }
 
 // An epoch without packets after its link never reaches an archive, so it must not become a parent.
@@ -105,16 +115,17 @@ void SpoolLinks::advance_position(LinkedEpoch& linked, const EpochMarks& marks,
   has_advanced_ = true;
 }
 
-// Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
+// Uses the read queue, so that its sync does not delay the packets' writes.
 void SpoolLinks::start_write(Instant now) {
-  is_writing_ = true;
+  write_state_.start_write();
   has_changed_ = has_advanced_ = false;
   write_time_ = now;
   StoredState state{history_};
   for (const auto& [epoch, linked] : epochs_) state.epochs.push_back(linked);
   disk_.submit(DiskQueue::kRead, [this, states = std::vector{std::move(state)}](FileSystem& file_system) {
-    store_list_file(file_system, kFileName, kTemporaryFileName, states);
-    return [this](Instant /*now*/) { is_writing_ = false; };
+    return [this, result = store_list_file(file_system, kFileName, kTemporaryFileName, states)](Instant end_time) {
+      write_state_.finish_write(end_time, result);
+    };
   });
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "archive/save/file_write_state.h"
 #include "archive/save/spool_marks.h"
 
 namespace feedrelay {
@@ -18,15 +19,17 @@ class SpoolLinks {
 
   // Copies what the publisher has recorded about the epochs of `marks`, and about the one that it stamps.
   void copy_records(Instant now, const SpoolMarks& marks);
-  // Forgets all other epochs, and writes the file if it has changed. `marks` has all leftover epochs. The last position
-  // alone is written only if `is_log_empty`: otherwise the next publisher finds it in the log.
+  // Forgets all other epochs, except a leftover one that has the last position, and writes the file if it has changed.
+  // `marks` has all leftover epochs. The last position alone is written only if `is_log_empty`: otherwise the next
+  // publisher finds it in the log.
   void write_changes(Instant now, const SpoolMarks& marks, const CorrectionGetter& get_timestamp_correction,
                      bool is_log_empty);
   // Repeats a load that an I/O error has prevented.
   void poll(Instant now);
 
   bool is_loaded() const { return is_loaded_; }
-  bool is_stored() const { return !is_writing_ && !has_changed_; }
+  // True once every change has been written, or has failed to be.
+  bool is_idle() const { return !write_state_.is_writing() && !has_changed_; }
   // As the earlier publishers have left it. Set by the first write_changes.
   const std::optional<SpoolHistory>& get_initial_history() const { return initial_history_; }
   // Only the lineage is set.
@@ -60,6 +63,8 @@ class SpoolLinks {
   };
 
   void start_load();
+  // The one that the publisher stamps, until it has the last position. The marks then tell whether it is in use.
+  std::optional<EpochId> find_starting_epoch() const;
   void copy_record(Instant now, EpochId epoch);
   void advance_position(LinkedEpoch& linked, const EpochMarks& marks, const CorrectionGetter& get_timestamp_correction);
   void start_write(Instant now);
@@ -71,7 +76,7 @@ class SpoolLinks {
   std::map<EpochId, LinkedEpoch> epochs_;
   bool is_loaded_ = false;
   Instant load_time_ = kNever;  // Of the next attempt.
-  bool is_writing_ = false;
+  FileWriteState write_state_;
   bool has_changed_ = false;   // Since the last write, apart from the end of the last position.
   bool has_advanced_ = false;  // That end.
   Instant write_time_ = kLongAgo;

@@ -43,7 +43,7 @@ void SpoolMarks::start_load() {
 
 void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::vector<StoredClock>& clocks) {
   is_loaded_ = true;
-  stored_ = stored;
+  written_ = stored;
   if (stored.empty()) return;
   last_stored_epoch_ = stored.back().epoch;
   for (Entry& entry : entries_) {
@@ -64,7 +64,7 @@ void SpoolMarks::adopt_file(const std::vector<StoredEpoch>& stored, const std::v
 }
 
 void SpoolMarks::adopt_bounds(const std::vector<EpochBounds>& epochs) {
-  stored_bounds_ = epochs;
+  written_bounds_ = epochs;
   for (const EpochBounds& bounds : epochs) {
     Entry& entry = find_or_add_leftover(bounds.epoch);
     entry.marks.merge({.first_sequence = bounds.sequences.begin,
@@ -92,13 +92,14 @@ std::vector<EpochBounds> SpoolMarks::list_bounds() const {
   return epochs;
 }
 
-void SpoolMarks::write_bounds() {
-  if (!is_loaded_ || is_writing_bounds_ || stored_bounds_ == list_bounds()) return;
-  is_writing_bounds_ = true;
-  stored_bounds_ = list_bounds();
-  disk_.submit(DiskQueue::kRead, [this, bounds = stored_bounds_](FileSystem& file_system) {
-    store_epoch_bounds(file_system, bounds);
-    return [this](Instant /*now*/) { is_writing_bounds_ = false; };
+void SpoolMarks::write_bounds(Instant now) {
+  if (!is_loaded_ || !bounds_write_state_.is_write_due(now, written_bounds_ != list_bounds())) return;
+  bounds_write_state_.start_write();
+  written_bounds_ = list_bounds();
+  disk_.submit(DiskQueue::kRead, [this, bounds = written_bounds_](FileSystem& file_system) {
+    return [this, result = store_epoch_bounds(file_system, bounds)](Instant end_time) {
+      bounds_write_state_.finish_write(end_time, result);
+    };
   });
 }
 
@@ -168,19 +169,21 @@ void SpoolMarks::poll(Instant now) {
   if (now >= update_time_ + kUpdateInterval) {
     update_time_ = now;
     for (Entry& entry : entries_) measure_clock_leads(entry);
-    write_bounds();
+    write_bounds(now);
   }
   const Duration clock_lead = publication_ != nullptr ? publication_->read_clock_lead() : Duration{};
   const bool are_clocks_stale = std::chrono::abs(clock_lead - stored_clock_lead_) > kMaxStoredClockError;
-  if (!is_loaded_ || is_writing_ || (stored_ == list_stored_epochs() && !are_clocks_stale)) return;
-  // Uses the read queue, so that its sync does not delay the packets' writes. The log reports a failing disk.
-  is_writing_ = true;
-  stored_ = list_stored_epochs();
+  if (!is_loaded_ || !write_state_.is_write_due(now, written_ != list_stored_epochs() || are_clocks_stale)) return;
+  // Uses the read queue, so that its sync does not delay the packets' writes.
+  write_state_.start_write();
+  written_ = list_stored_epochs();
   stored_clock_lead_ = clock_lead;
-  disk_.submit(DiskQueue::kRead, [this, stored = stored_, clocks = list_stored_clocks()](FileSystem& file_system) {
-    store_list_file(file_system, kClockFileName, kTemporaryFileName, clocks);
-    store_list_file(file_system, kFileName, kTemporaryFileName, stored);
-    return [this](Instant /*now*/) { is_writing_ = false; };
+  disk_.submit(DiskQueue::kRead, [this, stored = written_, clocks = list_stored_clocks()](FileSystem& file_system) {
+    const Result<> clock_result = store_list_file(file_system, kClockFileName, kTemporaryFileName, clocks);
+    const Result<> mark_result = store_list_file(file_system, kFileName, kTemporaryFileName, stored);
+    return [this, result = mark_result ? clock_result : mark_result](Instant end_time) {
+      write_state_.finish_write(end_time, result);
+    };
   });
 }
 
@@ -238,8 +241,8 @@ std::vector<EpochId> SpoolMarks::list_ended_epochs() const {
 }
 
 bool SpoolMarks::is_drained() const {
-  return list_ended_epochs().empty() && stored_bounds_ == list_bounds() && !is_writing_bounds_ &&
-         (!is_loaded_ || is_stored());
+  return list_ended_epochs().empty() && written_bounds_ == list_bounds() && !bounds_write_state_.is_writing() &&
+         (!is_loaded_ || is_idle());
 }
 
 }  // namespace feedrelay

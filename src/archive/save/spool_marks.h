@@ -5,6 +5,7 @@
 
 #include "archive/protocol/epoch_marks.h"
 #include "archive/save/epoch_bounds.h"
+#include "archive/save/file_write_state.h"
 #include "archive/storage/disk.h"
 #include "archive/storage/log_index.h"
 #include "core/feed/publication_state.h"
@@ -49,8 +50,9 @@ class SpoolMarks {
   std::vector<EpochId> list_ended_epochs() const;
   bool is_loaded() const { return is_loaded_; }
   // True once the file has been loaded, and every change since has been written.
-  bool is_stored() const { return is_loaded_ && !is_writing_ && stored_ == list_stored_epochs(); }
-  // True if no ended epoch is left, in memory or in the file.
+  bool is_stored() const { return is_loaded_ && is_idle() && !write_state_.has_failed(); }
+  bool has_write_failed() const { return write_state_.has_failed(); }
+  // True if no ended epoch is left, in memory or in a file that can be written.
   bool is_drained() const;
 
  private:
@@ -83,10 +85,11 @@ class SpoolMarks {
     std::optional<EpochBounds> bounds;
   };
 
+  bool is_idle() const { return !write_state_.is_writing() && written_ == list_stored_epochs(); }
   void start_load();
   void adopt_bounds(const std::vector<EpochBounds>& epochs);
   std::vector<EpochBounds> list_bounds() const;
-  void write_bounds();
+  void write_bounds(Instant now);
   Entry& find_or_add_leftover(EpochId epoch);
   void adopt_file(const std::vector<StoredEpoch>& stored, const std::vector<StoredClock>& clocks);
   std::vector<StoredEpoch> list_stored_epochs() const;
@@ -103,11 +106,11 @@ class SpoolMarks {
   Duration stamping_offset_{};                // The last packet's timestamp minus the time at which it was added.
   bool is_loaded_ = false;
   Instant load_time_ = kNever;  // Of the next attempt.
-  bool is_writing_ = false;
-  std::vector<StoredEpoch> stored_;
-  Duration stored_clock_lead_{};  // PublicationState::read_clock_lead at the last write.
-  bool is_writing_bounds_ = false;
-  std::vector<EpochBounds> stored_bounds_;
+  FileWriteState write_state_;
+  std::vector<StoredEpoch> written_;  // By the last write, or as loaded.
+  Duration stored_clock_lead_{};      // PublicationState::read_clock_lead at the last write.
+  FileWriteState bounds_write_state_;
+  std::vector<EpochBounds> written_bounds_;
   Instant update_time_ = kLongAgo;
 };
 

@@ -78,6 +78,8 @@ struct SpoolHistory {
   uint64_t spool_id = 0;                        // Random and not zero. It lasts as long as the spool's directory.
   std::optional<StreamPosition> last_position;  // The end of the spooled packets of their last linked epoch.
   WallTime last_timestamp;                      // Of the packet before that position.
+  // That epoch's publisher has not saved its end. Later packets may have aired, and be saved, without being spooled.
+  bool is_lower_bound = false;
 };
 
 // Both add samples to `clock`. The Saver writes `spool_history`, and only the Publisher writes the rest.

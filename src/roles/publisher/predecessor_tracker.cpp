@@ -107,8 +107,11 @@ Handover PredecessorTracker::estimate_handover(Instant first_time, Duration cloc
     if (reply && is_much_later(reply->announced_end, last ? std::optional(last->position) : std::nullopt))
       last = reply->announced_end;
   }
-  if (const std::optional<PredecessorEnd> spooled = last ? std::nullopt : find_spooled_end())
+  if (const std::optional<PredecessorEnd> spooled = last ? std::nullopt : find_spooled_end()) {
+    // A link ends its parent. The order of one spool's epochs is recorded without one.
+    if (publication_.spool_history->is_lower_bound) return {.join = EpochJoin::kEstimated};
     last = {*spooled, Instant{spooled->timestamp.time_since_epoch() - clock_offset}};
+  }
   if (!last) return {};
   const PredecessorEnd& end = last->position;
   return {.parent = StreamPosition{end.epoch, end.end},

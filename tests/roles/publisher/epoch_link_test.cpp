@@ -194,6 +194,22 @@ TEST_F(HandoverLinkTest, TheSpoolNamesTheParentIfAllRelaysHaveRestarted) {
   EXPECT_EQ(get_current_link(main_).join, EpochJoin::kEstimated);
 }
 
+TEST_F(HandoverLinkTest, ALowerBoundInTheSpoolEndsNoEpoch) {
+  encode_for(2s);
+  const PacketHeader first = main_.headers.at(0);
+  kill_publisher(main_);
+  for (const HostId id : {kIngest0, kIngest1, kGateway}) restart_relay(id);
+  encode_for(1s);
+  main_.publication = std::make_shared<PublicationState>();
+  main_.publication->spool_history = {.last_position = StreamPosition{first.epoch, first.sequence + 1},
+                                      .last_timestamp = first.timestamp - 1h,
+                                      .is_lower_bound = true};
+  start_publisher(main_);
+  encode_for(4s);
+  EXPECT_FALSE(get_current_link(main_).parent);
+  EXPECT_EQ(get_current_link(main_).join, EpochJoin::kEstimated);
+}
+
 TEST_F(HandoverLinkTest, InputIsPendingUntilAnIngestRefusesIt) {
   cut_off(kStandby);
   start_publisher(spare_);
