@@ -11,3 +11,5 @@ which had aired, and whose slot had passed.
 **Fix.** A checkpoint has its payload's hash. If that payload is at or after the chosen keyframe, the takeover continues after it.
 
 **Test.** `tests/lab_simulate/regressions/false-gap-after-second-takeover.toml`.
+
+**Later.** That rule depended on the sign of the jitter, and 28 of 150 other seeds failed. A standby that [knows its stream to be the same](../input-alignment.md) now always continues after that payload, and none fails.

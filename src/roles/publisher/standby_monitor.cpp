@@ -344,25 +344,26 @@ Takeover StandbyMonitor::choose_cut(const InputHistory& history, Duration delay,
 // Nothing replaces the packets between such a cut and the keyframe, so it keeps all that the gateways may hold.
 Takeover StandbyMonitor::choose_keyframe_cut(const InputHistory& history, const Checkpoint& chosen, Duration delay,
                                              Duration input_lag) const {
-  // `history` may be much longer, but the slots of this input have passed.
-  const Instant expired_time = view_time_ - delay * 3 / 2 - aligner_.get_input_lead();
+  // `history` may be much longer, but those slots have passed. The last such entry may be the position of a slow input.
+  const auto unexpired = history.find_after(view_time_ - delay * 3 / 2 - aligner_.get_input_lead());
+  const auto oldest = unexpired != history.begin() ? unexpired - 1 : unexpired;
+  const Instant oldest_time = oldest != history.end() ? oldest->arrival_time : kNever;
   Sequence end = chosen.end;
   if (coverage_ && coverage_->epoch == chosen.epoch) {
     end = std::clamp(coverage_->sequence_end.value_or(end), end, checkpoints_.back().end);
   } else {
     for (const Checkpoint& checkpoint : checkpoints_) {
-      const Instant copy_time = checkpoint.time + input_lag;
-      if (copy_time < expired_time || history.find_after(copy_time) == history.begin())
-        end = std::max(end, checkpoint.end);
+      if (checkpoint.time + input_lag < oldest_time) end = std::max(end, checkpoint.end);
     }
   }
   const Checkpoint& next = *std::ranges::lower_bound(checkpoints_, end, {}, &Checkpoint::end);
-  const auto keyframe = find_keyframe(history, std::max(next.time + input_lag, expired_time));
-  // A loss in this input has spoiled the fingerprint, and the active publisher has aired this very keyframe.
+  const auto keyframe = find_keyframe(history, std::max(next.time + input_lag, oldest_time - 1ns));
+  // A loss in this input has spoiled the fingerprint. One payload gives the position in the same stream, and also if
+  // the active publisher has aired this very keyframe.
   const auto position = next.end == end && next.payload_hash
                             ? history.find_payload(*next.payload_hash, next.time + input_lag, kMaxArrivalError)
                             : std::nullopt;
-  if (position && *position > keyframe)
+  if (position && (aligner_.has_same_stream() || *position > keyframe))
     return {EpochCut{next.epoch, end, next.timestamp, true}, next, *position, (*position - 1)->arrival_time};
   return {EpochCut{next.epoch, end, next.timestamp}, next.end == end ? next : chosen, keyframe};
 }
