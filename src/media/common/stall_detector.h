@@ -21,7 +21,7 @@ class StallDetector {
     if (has_output || input_pause_ > kMaxInputPause) {
       stall_duration_ = {};
     } else if (has_input) {
-      stall_duration_ += input_pause_;
+      stall_duration_ += std::min(input_pause_, kMaxInputInterval);
     }
     if (has_input || has_output) input_pause_ = {};
     return stall_duration_;
@@ -29,6 +29,8 @@ class StallDetector {
 
  private:
   static constexpr Duration kMaxUpdateInterval = 50ms;
+  // The rest of a longer time between two inputs is a pause of the sender, in which no output is due.
+  static constexpr Duration kMaxInputInterval = 200ms;
   // Input from before a longer pause may have been discarded for a valid reason.
   static constexpr Duration kMaxInputPause = 1500ms;
 

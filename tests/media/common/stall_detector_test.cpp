@@ -25,6 +25,8 @@ TEST(StallDetector, MeasuresOnlyTheTimeInWhichInputArrivesWithoutOutput) {
   now += 1min;
   EXPECT_EQ(run_for(10ms, 1, 2), 50ms) << "the process was suspended";
   EXPECT_EQ(run_for(10ms, 1, 3), 0s);
+  run_for(1400ms, 0, 3);
+  EXPECT_EQ(run_for(10ms, 1, 3), 200ms) << "the sender has paused";
 }
 
 // The encoder sends every 10 ms, except in its pause. Returns the first time at which a packet is overdue.

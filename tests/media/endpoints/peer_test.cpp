@@ -126,6 +126,16 @@ TEST(SrtInput, IgnoresAHandshakeWithAnExcessiveFlowWindow) {
   EXPECT_THAT(socket_ids, testing::ElementsAre(8192));
 }
 
+TEST(SrtInput, KeepsItsConnectionOverAPauseOfTheEncoder) {
+  const uint16_t port = find_free_port();
+  InputRecorder recorder(fmt::format("srt://127.0.0.1:{}?mode=listener", port));
+  const std::unique_ptr<Output> output = open_test_output(fmt::format("srt://127.0.0.1:{}", port));
+  ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  recorder.run_until([] { return false; }, 1400ms);
+  ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
+  EXPECT_EQ(recorder.unknown_loss_count, 0);
+}
+
 // The timestamp is 537 s ahead.
 TEST(SrtInput, ReconnectsAfterOneWrongTimestampAndReportsTheStall) {
   for (const bool is_listener : {true, false}) {
