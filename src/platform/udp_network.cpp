@@ -93,6 +93,7 @@ HostedNode::HostedNode(EventLoop& loop, UdpNetwork& network, Node& node)
       poller_(loop, [this](Instant now) { return poll_node(now); }) {
   for (size_t index = 0; index < network.sockets_.size(); ++index) {
     network.sockets_[index].enable_arrival_reports();
+    network.receive_states_[index].empty_time = read_clock_pair();
     watchers_.emplace_back(loop, network.sockets_[index].get_descriptor(),
                            [this, index](Instant now) { read_socket(now, index); });
   }
@@ -132,9 +133,11 @@ Instant HostedNode::poll_node(Instant now) {
 void HostedNode::update_input_time(Instant now) {
   if (!network_.has_unread_input_ && network_.input_time_ == kNever && now - expected_time_ < kMaxCallLateness) return;
   network_.input_time_ = kNever;
-  for (const UdpSocket& socket : network_.sockets_) {
-    if (const std::optional<Duration> wait = peek_input_wait(socket.get_descriptor()))
-      network_.input_time_ = std::min(network_.input_time_, now - *wait);
+  for (size_t index = 0; index < network_.sockets_.size(); ++index) {
+    // The wait includes any step of the wall clock since the arrival.
+    const Instant empty_time = network_.receive_states_[index].empty_time.monotonic_time;
+    if (const std::optional<Duration> wait = peek_input_wait(network_.sockets_[index].get_descriptor()))
+      network_.input_time_ = std::min(network_.input_time_, std::max(now - *wait, empty_time));
   }
 }
 

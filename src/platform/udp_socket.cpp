@@ -22,8 +22,12 @@ constexpr size_t kMaxReceiveBytes = 65536;
 constexpr size_t kLargeReceiveBatchSize = 3;
 // Datagrams that have arrived further apart are passed on separately, each with its own wait.
 constexpr Duration kMaxRunSpread = 5ms;
-// A smaller change of the wall clock's offset is the error of reading two clocks.
-constexpr Duration kMinClockStep = 1ms;
+
+// In this order, a preemption between the two only makes the waits too short.
+ClockPair read_clocks() {
+  const WallTime wall_time = read_wall_clock();
+  return {read_monotonic_clock(), wall_time};
+}
 
 bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value) == 0;
@@ -98,19 +102,11 @@ class ReceiveBatch {
   }
 
   size_t get_message_count() const { return message_count_; }
-  // At the last call of deliver_messages.
-  Duration get_wall_offset() const { return wall_offset_; }
 
-  // Returns the datagram count.
-  size_t deliver_messages(const SocketAddress& local, const UdpSocket::ReceiveCallback& on_receive,
-                          ReceiveState& state) {
-    // In this order, a preemption between the two only makes the waits too short.
-    const WallTime wall_time = read_wall_clock();
-    const Instant now = read_monotonic_clock();
-    wall_offset_ = wall_time.time_since_epoch() - now.time_since_epoch();
-    // The timestamps are on the wall clock, and those from before a step are useless.
-    const bool has_stepped =
-        std::chrono::abs(wall_offset_ - state.empty_wall_offset.value_or(wall_offset_)) > kMinClockStep;
+  // `clocks` were read after read_messages. Returns the datagram count.
+  size_t deliver_messages(const ClockPair& clocks, const SocketAddress& local,
+                          const UdpSocket::ReceiveCallback& on_receive, ReceiveState& state) {
+    const Instant now = clocks.monotonic_time;
     Duration run_wait{};
     size_t datagram_count = 0;
     Route run_route;
@@ -122,8 +118,7 @@ class ReceiveBatch {
     for (size_t index = 0; index < message_count_; ++index) {
       Route route{local, slots_[index].source.to_address()};
       const MessageInfo info = read_control_messages(headers_[index].msg_hdr, route.local);
-      const Duration wait =
-          info.arrival_time && !has_stepped ? std::max<Duration>(wall_time - *info.arrival_time, 0s) : 0s;
+      const Duration wait = info.arrival_time ? compute_input_wait(*info.arrival_time, state.empty_time, clocks) : 0s;
       if (route != run_route || run_wait - wait > kMaxRunSpread) deliver_run();
       if (run_.empty()) run_wait = wait;
       run_route = route;
@@ -187,7 +182,6 @@ class ReceiveBatch {
   std::array<Slot, kReceiveBatchSize> slots_;
   std::array<mmsghdr, kReceiveBatchSize> headers_{};
   size_t message_count_ = 0;
-  Duration wall_offset_{};
   bool expects_large_messages_ = false;
   std::vector<Datagram> run_;
 };
@@ -301,13 +295,15 @@ size_t UdpSocket::receive(const ReceiveCallback& on_receive, size_t datagram_lim
   ReceiveState unused_state;
   if (state == nullptr) state = &unused_state;
   const SocketAddress local = reports_local_address_ ? address_ : SocketAddress{};
-  const Instant deadline = read_monotonic_clock() + kMaxReceiveTime;
+  ClockPair clocks = read_clocks();
+  const Instant deadline = clocks.monotonic_time + kMaxReceiveTime;
   size_t datagram_count = 0;
   for (size_t message_count = 0; message_count < kReadsPerCall; message_count += batch.get_message_count()) {
     const bool has_more = batch.read_messages(get_descriptor());
-    datagram_count += batch.deliver_messages(local, on_receive, *state);
+    const ClockPair read_start = std::exchange(clocks, read_clocks());
+    datagram_count += batch.deliver_messages(clocks, local, on_receive, *state);
     if (!has_more) {
-      state->empty_wall_offset = batch.get_wall_offset();
+      state->empty_time = read_start;
       return datagram_count;
     }
     if (datagram_count >= datagram_limit || read_monotonic_clock() >= deadline) break;

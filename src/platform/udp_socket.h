@@ -8,6 +8,7 @@
 
 #include "core/base/address.h"
 #include "core/wire/datagram.h"
+#include "platform/clock.h"
 #include "platform/file_descriptor.h"
 
 namespace feedrelay {
@@ -35,8 +36,8 @@ struct ReceiveState {
   // The rest needs UdpSocket::enable_arrival_reports.
   Duration wait{};  // For how long the last datagram of the callback has waited in the socket.
   uint32_t drop_count = 0;
-  Instant drop_time = kLongAgo;               // When the first datagram after the newest known drop arrived.
-  std::optional<Duration> empty_wall_offset;  // The wall clock's offset when the socket was last empty.
+  Instant drop_time = kLongAgo;  // When the first datagram after the newest known drop arrived.
+  ClockPair empty_time;          // Every queued datagram has arrived later.
 };
 
 class UdpSocket {
