@@ -15,4 +15,4 @@ two sites on one machine had the same error, and the sites that stayed 48 ms lat
 
 **Cost.** In the first 5 s of an epoch at a node, unsynchronized wall clocks that are right no longer protect against a direction that gets shorter.
 
-**Still open.** Releases are late while the queue of a new epoch's first samples lasts. One of constant length that outlasts 5 s can still be confirmed by a wall clock with the same error.
+**Since then** a standby's first offset no longer comes [through that queue](new-epoch-on-asymmetric-link.md).

@@ -11,6 +11,7 @@
 #include "core/base/token_bucket.h"
 #include "core/config/network_config.h"
 #include "roles/ingest/activity_log.h"
+#include "roles/ingest/publisher_clocks.h"
 #include "roles/ingest/publisher_views.h"
 #include "roles/protocol/publish_messages.h"
 #include "roles/protocol/status.h"
@@ -89,6 +90,7 @@ class PublisherGate {
   std::vector<std::unique_ptr<Session>> sessions_;
   PublisherViews views_;
   ActivityLog activities_;
+  PublisherClocks clocks_;
   std::map<std::string, RateLimit> rate_limits_;        // By feed, so that reconnecting does not renew the burst.
   std::map<std::string, LastPacket> last_packets_;      // By feed.
   std::map<std::string, PacketQuery> queries_;          // By feed.

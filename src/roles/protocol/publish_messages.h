@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "control/admission/protocol/verdict.h"
+#include "core/base/clock_estimate.h"
 #include "core/base/epoch_link.h"
 #include "core/feed/standby_run.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/link_messages.h"
 #include "roles/protocol/anchor_messages.h"
 #include "roles/protocol/gateway_coverage.h"
@@ -199,6 +201,8 @@ struct PublishRequest {
   std::optional<EpochCut> cut;          // Of `epoch`. It is sent only with `is_takeover`.
   bool is_stopping = false;  // It publishes only what its input has received, so a successor waits and is not refused.
   std::optional<StandbyRun> standby_run{};  // It is sent only with `is_standby`.
+  // The publisher's own, of this ingest's clock. It is sent only until the acceptance.
+  std::optional<ClockEstimate> clock_estimate{};
 
   bool has_epoch(EpochId id) const {
     return id == epoch || id == previous_epoch || std::ranges::count(earlier_epochs, id) > 0;
@@ -223,6 +227,7 @@ struct PublishRequest {
           is_stopping);
     if (is_takeover) visit(cut);
     if (is_standby) visit(standby_run);
+    if (std::is_same_v<Visitor, MessageReader> || clock_estimate) visit_appended(visit, clock_estimate);
   }
 };
 

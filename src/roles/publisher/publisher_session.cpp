@@ -42,6 +42,10 @@ std::optional<PublishReply> PublisherSession::get_reply() const {
 
 void PublisherSession::on_connected(Instant now) {
   reply_.reset();
+  if (clock_estimator_.get_offset()) previous_clock_estimator_ = clock_estimator_;
+  clock_estimator_ = {};
+  if (const std::optional<ClockEstimate> estimate = find_clock_estimate(now))
+    clock_estimator_.set_prior_estimates({*estimate});
   acceptance_time_ = kNever;
   min_round_trip_ = Duration::max();
   connection_time_ = response_time_ = now;
@@ -58,6 +62,9 @@ void PublisherSession::on_message(Instant now, size_t path_index, Bytes message)
     if (reply->request_time > now || reply->request_time < (reply_ ? reply_->request_time : kLongAgo)) return;
     if (clock_ != nullptr)
       clock_->add_sample(now, dialer_.get_options().peer_name, reply->request_time, reply->wall_time);
+    // The limit keeps differences of transits from overflowing.
+    if (std::chrono::abs(reply->send_time.time_since_epoch()) < kNever.time_since_epoch() / 2)
+      clock_estimator_.add_sample(now, path_index, now - reply->send_time, reply->send_time - reply->request_time);
     if (reply->verdict.decision == Decision::kAccepted && acceptance_time_ == kNever) {
       acceptance_time_ = reply->request_time;
       if (reply->predecessor_age)
@@ -93,6 +100,10 @@ void PublisherSession::on_closed(Instant /*now*/, CloseReason /*reason*/) {
   reply_.reset();
 }
 
+std::optional<ClockEstimate> PublisherSession::find_clock_estimate(Instant now) const {
+  return (clock_estimator_.get_offset() ? clock_estimator_ : previous_clock_estimator_).get_estimate(now);
+}
+
 Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   const bool is_accepted = reply_ && reply_->verdict.decision == Decision::kAccepted;
   const bool is_refused = reply_ && reply_->verdict.decision == Decision::kRefused;
@@ -112,6 +123,7 @@ Instant PublisherSession::poll(Instant now, Duration delay, bool is_paired) {
   if (now >= next_request_time_) {
     change_time_ = std::min(change_time_, now);
     request_.send_time = now;
+    request_.clock_estimate = is_accepted || request_.is_standby ? std::nullopt : find_clock_estimate(now);
     write_digests_(request_, is_accepted ? std::optional(reply_->anchor_end) : std::nullopt);
     const bool has_backlog = request_.anchors && request_.anchors->entries.size() == DigestList::kMaxEntryCount;
     const bool is_confirmed = is_accepted && is_reply_current() && !has_backlog;

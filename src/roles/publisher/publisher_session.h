@@ -10,6 +10,7 @@
 #include "core/feed/reference_clock.h"
 #include "roles/protocol/publish_messages.h"
 #include "transport/connection/dialer.h"
+#include "transport/link/clock_estimator.h"
 #include "transport/link/scheduler.h"
 
 namespace feedrelay {
@@ -55,10 +56,14 @@ class PublisherSession final : public ConnectionHandler {
   void on_connected(Instant now) override;
   void on_message(Instant now, size_t path_index, Bytes message) override;
   void on_closed(Instant now, CloseReason reason) override;
+  std::optional<ClockEstimate> find_clock_estimate(Instant now) const;
 
   Scheduler& scheduler_;
   ReferenceClock* const clock_;
   const DigestWriter write_digests_;
+  // Of the ingest's monotonic clock. The ingest takes no samples of a publisher that it has not accepted.
+  ClockEstimator clock_estimator_;
+  ClockEstimator previous_clock_estimator_;  // Of the last earlier connection with a sample.
   PublishRequest request_;
   Instant change_time_ = kNever;  // When request_ was first sent.
   std::optional<Instant> predecessor_end_;

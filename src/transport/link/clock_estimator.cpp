@@ -1,6 +1,7 @@
 #include "transport/link/clock_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/feed/source_clock.h"
 
@@ -18,6 +19,8 @@ constexpr Duration kSteadyTolerance = 5ms;
 constexpr size_t kMinSteadyCount = 3;
 constexpr Duration kMinSampleSpan = kWindow / 3;
 constexpr Duration kMinSampleInterval = 5ms;
+// Of an estimate within its lifetime.
+constexpr Duration kMaxPriorDrift = 15ms;
 constexpr Duration kNoSample = kNever.time_since_epoch();
 
 }  // namespace
@@ -44,6 +47,7 @@ bool ClockEstimator::Minima::is_steady() const {
 }
 
 void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy) {
+  if (!offset_) adopt_prior_estimate(inbound, outbound);
   if (now >= window_end_) {
     close_window();
     window_end_ = now + kWindow;
@@ -65,6 +69,21 @@ void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound
   });
   if (offset_ && !is_best) return;
   offset_ = std::min(std::max(offset_.value_or(0s), path.get_lower_bound()), path.get_upper_bound());
+}
+
+// Neither transit is negative. A monotonic clock starts at the boot, so that of another host or boot rarely passes
+// this.
+void ClockEstimator::adopt_prior_estimate(Duration inbound, Duration outbound) {
+  Duration max_round_trip = inbound + outbound - kSteadyTolerance;
+  for (const ClockEstimate& estimate : std::exchange(prior_estimates_, {})) {
+    if (estimate.round_trip < 0s || estimate.round_trip >= max_round_trip ||
+        estimate.offset > inbound + kMaxPriorDrift || estimate.offset < -outbound - kMaxPriorDrift)
+      continue;
+    max_round_trip = estimate.round_trip;
+    offset_ = estimate.offset;
+    // Two connections need not have the same paths.
+    for (PathWindows& path : paths_) path.best_round_trip = path.symmetric_round_trip = estimate.round_trip;
+  }
 }
 
 // The round trip of `path` has just become shorter than ever.
@@ -97,6 +116,11 @@ Duration ClockEstimator::get_round_trip() const {
   Duration round_trip = kNoSample;
   for (const PathWindows& path : paths_) round_trip = std::min(round_trip, path.symmetric_round_trip);
   return std::clamp<Duration>(round_trip, 0s, 1h);
+}
+
+std::optional<ClockEstimate> ClockEstimator::get_estimate(Instant now) const {
+  if (!offset_ || now - (window_end_ - kWindow) >= ClockEstimate::kLifetime) return std::nullopt;
+  return ClockEstimate{*offset_, get_round_trip()};
 }
 
 void ClockEstimator::close_window() {

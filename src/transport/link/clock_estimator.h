@@ -3,7 +3,9 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
+#include "core/base/clock_estimate.h"
 #include "core/base/units.h"
 #include "transport/connection/connection.h"
 
@@ -18,6 +20,10 @@ namespace feedrelay {
 // the round trip was steady before, or if another path still confirms the estimate. The path then keeps its asymmetry.
 class ClockEstimator {
  public:
+  // The first samples of a connection may all pass through a queue. `estimates` are from other connections, which may
+  // have had the same peer host. The first sample adopts the best one that it does not refute, unless it is as good.
+  void set_prior_estimates(std::vector<ClockEstimate> estimates) { prior_estimates_ = std::move(estimates); }
+
   // `inbound` is the local arrival time of a message minus the peer's send time; `outbound` is the same for a message
   // to the peer. `is_lossy` says that the path may have a full queue, whose delay is steady too.
   void add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy = false);
@@ -31,6 +37,8 @@ class ClockEstimator {
   // The shortest round trip that was taken to be symmetric. The offset is wrong by at most half of what a later one is
   // shorter.
   Duration get_round_trip() const;
+  // The offset and that round trip. Nullopt without a sample within ClockEstimate::kLifetime.
+  std::optional<ClockEstimate> get_estimate(Instant now) const;
 
  private:
   struct Minima {
@@ -60,12 +68,14 @@ class ClockEstimator {
     Duration get_upper_bound() const { return current.inbound - best_round_trip / 2 - asymmetry; }
   };
 
+  void adopt_prior_estimate(Duration inbound, Duration outbound);
   void update_asymmetry(PathWindows& path);
   void close_window();
 
   std::array<PathWindows, kMaxPaths> paths_;
   Instant window_end_ = kLongAgo;
   std::optional<Duration> offset_;
+  std::vector<ClockEstimate> prior_estimates_;
 };
 
 }  // namespace feedrelay

@@ -38,6 +38,11 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     earlier.insert(earlier.end(), {epoch, previous.value_or(epoch)});
     permitted_epochs_ = std::move(earlier);
   }
+  // Follows attach. See ClockEstimator::set_prior_estimates.
+  void set_prior_clock_estimates(std::vector<ClockEstimate> estimates) {
+    clock_.set_prior_estimates(std::move(estimates));
+  }
+  std::optional<ClockEstimate> get_clock_estimate(Instant now) const { return clock_.get_estimate(now); }
   void set_damping(bool damps) { damps_ = damps; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and

@@ -37,6 +37,7 @@ TEST(PublishMessages, TheLongestRequestFitsInADatagram) {
       .loop_period = 30s,
       .cut = EpochCut{kEpoch, kSequence, kTimestamp, true, kTimestamp, kTimestamp}};
   request.activity.process_id = request.activity.spool_id = kLargeNumber;
+  request.clock_estimate = ClockEstimate{kTime.time_since_epoch(), 1s};
   // The values of the activity's segments are all numbers of at most ten bytes.
   const size_t segment_bytes = PublisherActivity::kMaxSegmentCount * sizeof(AirSegment) * 10 / 8;
   EXPECT_LE(encode_message(request).size() + segment_bytes, kMaxMessageBytes);

@@ -43,6 +43,33 @@ INSTANTIATE_TEST_SUITE_P(DriftAndRouteChanges, ClockEstimatorTest,
                                          ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
                                          ClockCase{-100, 0ms, 100ms, 3ms}, ClockCase{100, 30ms, 60ms, 3ms}));
 
+// The true offset is 1 s. Each direction takes 10 ms, and the inbound one has a queue of 200 ms.
+Duration estimate_offset_behind_queue(std::vector<ClockEstimate> prior_estimates) {
+  ClockEstimator estimator;
+  estimator.set_prior_estimates(std::move(prior_estimates));
+  EXPECT_FALSE(estimator.get_offset());
+  for (size_t index = 0; index < 200; ++index) estimator.add_sample(Instant{index * 50ms}, index % 2, 1210ms, -990ms);
+  return estimator.get_offset().value_or(0s);
+}
+
+TEST(ClockEstimatorPriorTest, AdoptsTheEstimateWithTheShortestRoundTrip) {
+  EXPECT_EQ(estimate_offset_behind_queue({{1030ms, 80ms}, {1000ms, 20ms}, {1020ms, 60ms}}), 1000ms);
+}
+
+TEST(ClockEstimatorPriorTest, IgnoresEstimatesOfOtherClocksAndWorseOnes) {
+  EXPECT_EQ(estimate_offset_behind_queue({{900ms, 20ms}, {1300ms, 20ms}, {1050ms, 300ms}, {1050ms, -1s}}), 1100ms);
+}
+
+TEST(ClockEstimatorPriorTest, CorrectsAWrongEstimateOnceTheQueueHasDrained) {
+  ClockEstimator estimator;
+  estimator.set_prior_estimates({{1050ms, 20ms}});
+  estimator.add_sample(Instant{}, 0, 1210ms, -990ms);
+  estimator.add_sample(Instant{1s}, 0, 1010ms, -990ms);
+  EXPECT_EQ(estimator.get_offset(), 1000ms);
+  EXPECT_TRUE(estimator.get_estimate(Instant{50s}));
+  EXPECT_FALSE(estimator.get_estimate(Instant{70s}));
+}
+
 TEST(ClockEstimatorQueueTest, IgnoresAQueueThatMovesToTheOtherDirection) {
   ClockEstimator estimator;
   for (Duration time{}; time < 15s; time += 100ms) {
