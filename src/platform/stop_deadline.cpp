@@ -12,15 +12,24 @@
 namespace feedrelay {
 namespace {
 
+// timeout(1) signals its child and then the child's process group. That is one request.
+constexpr Duration kMinSignalInterval = 100ms;
+
 sem_t stop_signals;
+std::atomic<Duration> last_signal_time{-kMinSignalInterval};
 std::atomic<bool> is_enforced = false;
+
+// Async-signal-safe.
+Duration read_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 // Returns false after `timeout`.
 bool wait_for_stop_signal(std::optional<Duration> timeout) {
-  timespec deadline{};
-  clock_gettime(CLOCK_MONOTONIC, &deadline);
-  const Duration time = deadline.tv_sec * 1s + deadline.tv_nsec * 1ns + timeout.value_or(0s);
-  deadline = {time / 1s, (time % 1s).count()};
+  const Duration time = read_clock() + timeout.value_or(0s);
+  const timespec deadline{time / 1s, (time % 1s).count()};
   while ((timeout ? sem_clockwait(&stop_signals, CLOCK_MONOTONIC, &deadline) : sem_wait(&stop_signals)) != 0) {
     if (errno != EINTR) return false;
   }
@@ -43,7 +52,10 @@ void enforce_stop_deadline(std::optional<StopTimeout> timeout) {
 }
 
 void record_stop_signal() {
-  if (is_enforced) sem_post(&stop_signals);
+  const Duration now = read_clock();
+  Duration last_time = last_signal_time;
+  if (is_enforced && now - last_time >= kMinSignalInterval && last_signal_time.compare_exchange_strong(last_time, now))
+    sem_post(&stop_signals);
 }
 
 }  // namespace feedrelay

@@ -79,6 +79,7 @@ def test_a_node_stops_although_nobody_reads_its_log(network, signal_count):
         wait_until(lambda: network.fetch_admin_page("edge-1", "/metrics"), "the edge serves metrics")
         for number in [signal.SIGTERM, signal.SIGINT][:signal_count]:
             process.send_signal(number)
+            time.sleep(0.2)  # Otherwise two signals are one request.
         assert process.wait(timeout=20) == 0
     finally:
         os.close(reader)
