@@ -10,6 +10,7 @@
 The first fix alone made it worse: 8 of 8 runs released nothing. Wrong guess: librist's session timeout of 250 ms, which the log showed. It was a consequence of the abandoned SSRCs.
 
 **Result.** With `broadcast`, 4 of 4 runs delivered all 600 packets. With `round-robin`, 4 runs lost 4 to 8 of 600, all counted: GStreamer answered the range NACKs for only one of its links.
-Bitmask NACKs were not tried.
+The simple profile now sends bitmask NACKs, which VSF TR-06-1 requires every sender to support. Two runs lost 0 of 1,140 packets each, and two with range NACKs 10 and 12.
 
-**Test.** `RistTest.ASimpleInputDoesNotReportWithTheSsrcOfItsSender`, `RistTest.ASimpleInputLosesNothingAtAReportWithTheSsrcOfTheRetransmissions`. CI does not run GStreamer.
+**Test.** `RistTest.ASimpleInputDoesNotReportWithTheSsrcOfItsSender`, `RistTest.ASimpleInputLosesNothingAtAReportWithTheSsrcOfTheRetransmissions`,
+`RistTest.ASimpleInputRequestsALostPacketWithABitmaskNack`. CI does not run GStreamer.

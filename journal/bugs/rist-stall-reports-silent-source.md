@@ -20,3 +20,6 @@ did not pass the test: if the backlog itself is behind a hole, its first packet 
 
 The pause itself remains. To avoid it, a new receiver would need a made-up first packet with the current timestamp, and the backlog marked as retransmissions, which
 `recalculate_clock_offset` ignores. That was designed and not built.
+
+Since librist runs in [a child process](../rist-worker-process.md), a stop of `publish` alone loses nothing, up to 16 MiB (`RistWorker.AnInputLosesNothingWhileOnlyItsParentIsSuspended`).
+A stall of both, as of the host, still does: `RistTest.AnInputLosesNothingInAStallOfItsWorker` is expected to fail.

@@ -71,6 +71,18 @@ def test_a_signal_publishes_the_rtp_packets_that_wait_behind_a_hole(network):
     assert list(map(int, recording.replay_bytes().split())) == indexes
 
 
+def test_a_stopping_publisher_does_not_wait_for_the_latency_of_an_encoder_that_has_left(network):
+    start_publisher(network, "--input", f"srt://{network.host}:7000?mode=listener")
+    command = ["srt-live-transmit", f"udp://{network.host}:7002", f"srt://{network.host}:7000?latency=60000"]
+    network.processes["encoder"] = subprocess.Popen(command)
+    log_path = network.directory / "publisher.log"
+    wait_until(lambda: ":7000: connected to" in log_path.read_text(), "the encoder is connected")
+    network.processes["publisher"].terminate()
+    wait_until(lambda: "stopping once" in log_path.read_text(), "the publisher is stopping")
+    network.stop_process("encoder", signal.SIGKILL)
+    assert network.processes["publisher"].wait(timeout=30) == 0
+
+
 def test_a_stalled_rist_publisher_is_not_reported_as_a_silent_source(network):
     recording = start_publisher(network, "--input", f"rist://@{network.host}:7000")
     start_rist_encoder(recording, f"rist://{network.host}:7000")

@@ -346,6 +346,8 @@ Instant PublishSession::report_rejections(Instant now) {
 Instant PublishSession::check_drain(Instant now) {
   // The input gets one interval to read what has arrived, and what its thread has posted gets another.
   if (inputs_.is_open()) {
+    // The latency of an SRT connection no longer counts once it has ended and has been read.
+    end_time_ = std::min(*end_time_, now + inputs_.get_receive_delay());
     if (now >= *end_time_ + kDrainCheckInterval) inputs_.close_inputs();
     return now + kDrainCheckInterval;
   }

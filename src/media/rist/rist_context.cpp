@@ -44,6 +44,8 @@ Result<RistContext> start_rist_receiver(const RistOptions& options, RistReceiver
   RistContext context(created_context);
   // librist frees a flow's output queue while another thread may read it, so the callback replaces that queue.
   rist_receiver_set_output_fifo_size(context.get(), 0);
+  // A sender must support both formats, but GStreamer answers range NACKs for only one of its bonded links.
+  if (options.profile == RIST_PROFILE_SIMPLE) rist_receiver_nack_type_set(context.get(), RIST_NACK_BITMASK);
   const auto pass_block = [](void* target, rist_data_block* block) {
     static_cast<RistReceiverListener*>(target)->on_block(*block);
     rist_receiver_data_block_free2(&block);

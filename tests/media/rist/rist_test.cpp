@@ -192,6 +192,23 @@ TEST_F(RistTest, AnInputCountsTheFirstPacketsOfAFlowThatAreLostInAStall) {
             load_integer<uint64_t>(recorder.payloads.back().data()) + 1);
 }
 
+// Known issue: librist discards what it has held for twice its buffer, also if the cause is a stall of its process. An
+// attempt whose stall begins only after the release shows nothing, and is repeated.
+TEST_F(RistTest, AnInputLosesNothingInAStallOfItsWorker) {
+  InputRecorder recorder(get_listener_url("buffer=400"));
+  const std::unique_ptr<RistSender> sender = start_sender(port_, "", 2);
+  ASSERT_TRUE(recorder.run_until([&] { return sender->get_response_time() != kLongAgo; }));
+  uint64_t sequence = 0;
+  const bool has_loss = recorder.run_until([&] {
+    sender->send_payload(sequence++, read_monotonic_clock(), kFirstPayload);
+    recorder.run_until([] { return false; }, 100ms);
+    stall_process(900ms);
+    sender->send_payload(sequence++, read_monotonic_clock(), kFirstPayload);
+    return recorder.run_until([&] { return recorder.lost_count > 0; }, 1s);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_loss), "has_loss");
+}
+
 // A new session has a new nonce, like a restart. The first one's packets arrive at once, as after a stall of the input.
 // Every second packet is missing, so librist holds the others until their timestamps.
 TEST_F(RistTest, AnEncryptedCallerKeepsTheOrderWhenItsSenderRenewsTheSession) {
@@ -418,6 +435,34 @@ TEST_F(RistTest, ASimpleInputDoesNotReportWithTheSsrcOfItsSender) {
   const Bytes source_description = Bytes(report).subspan(4 + 4 * size_t{report[3]});
   EXPECT_NE(read_rist_flow_id(report), kFlowId);
   EXPECT_EQ(read_rist_flow_id(source_description), read_rist_flow_id(report));
+}
+
+TEST_F(RistTest, ASimpleInputRequestsALostPacketWithABitmaskNack) {
+  InputRecorder recorder(get_listener_url("profile=simple"));
+  const UdpSocket socket = UdpSocket::open(SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)).value();
+  const auto send_packet = [&](int port, Bytes packet) {
+    const Datagram datagram{packet};
+    send_until_error(socket, {.remote = SocketAddress::from_ipv4(INADDR_LOOPBACK, port)}, {&datagram, 1});
+  };
+  uint16_t sequence = 0;
+  bool has_nack = false;
+  EXPECT_TRUE(recorder.run_until([&] {
+    Buffer packet{0x80, 33, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
+    packet.resize(200);
+    sequence += sequence % 10 == 8 ? 2 : 1;
+    store_integer(&packet[2], htons(sequence));
+    store_integer(&packet[4], htonl(static_cast<uint32_t>(read_monotonic_clock().time_since_epoch() / 1ms * 90)));
+    send_packet(port_ + 1, build_source_description(2));
+    send_packet(port_, packet);
+    socket.receive([&](Instant, const Route&, std::span<const Datagram> replies) {
+      for (const Datagram& reply : replies) {
+        const Bytes bytes(reply.body.data(), reply.get_size());
+        for (size_t offset = 0; offset + 4 <= bytes.size(); offset += 4 + 4 * size_t{bytes[offset + 3]})
+          has_nack |= bytes[offset + 1] == 205;
+      }
+    });
+    return has_nack;
+  }));
 }
 
 TEST_F(RistTest, ASimpleInputLosesNothingAtAReportWithTheSsrcOfTheRetransmissions) {
