@@ -3,6 +3,7 @@
 import contextlib
 import json
 import resource
+import signal
 import subprocess
 import time
 import tomllib
@@ -355,3 +356,28 @@ def test_the_next_import_removes_the_files_of_one_that_was_killed(network):
         len(list_grants(network.config_path, "tv-*")) == len(list((network.directory / "profiles").iterdir())) == 1000
     )
     assert describe_profile(network.directory / "profiles/tv-0.toml")["serial"] == serials["tv-0"]
+
+
+def test_the_next_window_ends_a_suspension_and_reports_the_new_epoch(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    import_rows(network.config_path, f"{HEADER}tv,west,feed-0,,\n")
+    profile_path = network.directory / "profiles/tv.toml"
+    older, newer = (Subscription(network, name, profile_path=profile_path) for name in ("older", "newer"))
+    older.start_subscriber()
+    wait_until(lambda: list_verdicts(older), "the older subscription is accepted")
+    newer.start_subscriber().wait_for_packets(1)
+    amend(network.config_path, "tv", "--max-subscriptions", "1")
+    wait_until(lambda: read_events(newer.events_path, "signal_lost"), "the newer subscription is suspended")
+
+    import_rows(network.config_path, f"{HEADER}tv,west,feed-0,{format_time(time.time() + 6)},\n")
+    wait_until(lambda: "grant_not_started" in list_verdicts(newer), "the window has ended")
+    network.stop_process("older")
+    arguments = network.processes["publisher"].args[1:]
+    network.stop_process("publisher", signal.SIGKILL)
+    network.start_process("publisher", *arguments)
+    newer.wait_for_packets(10)
+    assert network.stop_process("newer") == 0
+    names = [event["event"] for event in read_events(newer.events_path)]
+    expected = ["suspended", "signal_lost", "resumed", "epoch_changed", "signal_restored"]
+    assert [name for name in names[names.index("suspended") :] if name in expected] == expected

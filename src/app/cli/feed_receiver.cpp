@@ -70,7 +70,7 @@ void FeedReceiver::run_task(const EventLoop::Callback& task) {
 void FeedReceiver::add_destination(Destination& destination, uint64_t id) {
   run_task([&](Instant now) {
     change_entries([&] { entries_.push_back({&destination, id}); });
-    if (has_released_) destination.wait_for_keyframe();
+    if (epoch_) destination.wait_for_keyframe();
     Delivery& delivery = destination.get_delivery();
     if (!suspension_reason_.empty()) delivery.report_suspension(now, suspension_reason_);
     if (!has_signal_) delivery.on_signal_changed(now, false);
@@ -216,7 +216,7 @@ void FeedReceiver::for_each_delivery(bool includes_waiting, const Function& func
   }
 }
 
-void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
+void FeedReceiver::on_verdict(Instant now, const Verdict& verdict) {
   {
     const std::lock_guard lock(verdict_mutex_);
     verdict_ = verdict;
@@ -224,7 +224,16 @@ void FeedReceiver::on_verdict(Instant /*now*/, const Verdict& verdict) {
   events_.write_verdict(feed_, verdict);
   on_change_();
   if (verdict.is_final_refusal()) request_end();
-  if (verdict.decision == Decision::kAccepted) was_accepted_ = true;
+  if (verdict.decision != Decision::kAccepted) return;
+  was_accepted_ = awaits_first_release_ = true;
+  if (!suspension_reason_.empty()) on_resumed(now);
+}
+
+// A subscription reports only the changes after its start, so these are the ones since the end of the previous one.
+void FeedReceiver::start_releases(Instant now, EpochId epoch) {
+  if (std::exchange(epoch_, epoch).value_or(epoch) != epoch) on_epoch_changed(now, epoch);
+  on_signal_changed(now, true);
+  on_source_changed(now, false);
 }
 
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
@@ -234,7 +243,7 @@ void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Pac
     for (const Packet* packet : part) byte_count += packet->get_payload_size();
     return byte_count;
   };
-  has_released_ = true;
+  if (std::exchange(awaits_first_release_, false)) start_releases(now, packets.front()->get_header().epoch);
   absl::InlinedVector<std::span<const Packet* const>, 4> unread_parts;
   bool has_had_receiver = false;
   for (Entry& entry : entries_) {
@@ -272,16 +281,17 @@ void FeedReceiver::on_epoch_join(JoinFlags flags) {
 }
 
 void FeedReceiver::on_epoch_changed(Instant now, EpochId epoch) {
+  epoch_ = epoch;
   for_each_delivery(false, [&](Delivery& delivery) { delivery.on_epoch_changed(now, epoch); });
 }
 
 void FeedReceiver::on_signal_changed(Instant now, bool has_signal) {
-  has_signal_ = has_signal;
+  if (std::exchange(has_signal_, has_signal) == has_signal) return;
   for_each_delivery(true, [&](Delivery& delivery) { delivery.on_signal_changed(now, has_signal); });
 }
 
 void FeedReceiver::on_source_changed(Instant now, bool is_silent) {
-  is_source_silent_ = is_silent;
+  if (std::exchange(is_source_silent_, is_silent) == is_silent) return;
   for_each_delivery(true, [&](Delivery& delivery) { delivery.on_source_changed(now, is_silent); });
 }
 

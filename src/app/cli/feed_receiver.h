@@ -107,6 +107,7 @@ class FeedReceiver final : private SubscriberListener {
 
   void wait_for_acceptance();
   void request_end();
+  void start_releases(Instant now, EpochId epoch);
   void end_feed();
   Instant poll_outputs(Instant now);
   void finish_outputs();
@@ -143,11 +144,13 @@ class FeedReceiver final : private SubscriberListener {
   OutputLossCounter loss_counter_;
   mutable std::mutex verdict_mutex_;  // Guards writes to verdict_, and reads on other threads.
   Verdict verdict_{Decision::kQueued, "no answer yet"};
+  // What the outputs have been told. It outlives a subscription, and the one of the next window knows nothing of it.
   std::string suspension_reason_;
-  bool has_released_ = false;
+  std::optional<EpochId> epoch_;  // Empty before the first release.
   bool has_signal_ = true;
   bool is_source_silent_ = false;
-  uint64_t missed_count_ = 0;  // At the last sample.
+  bool awaits_first_release_ = true;  // Of the current subscription.
+  uint64_t missed_count_ = 0;         // At the last sample.
   Instant gap_time_ = kLongAgo;
   Subscriber subscriber_;
   Sampler<FeedSample> sampler_;

@@ -81,6 +81,22 @@ TEST(Amendment, AGatewayAndAnEdgeThatMissedItRefuseNobodyForGood) {
   }
 }
 
+TEST(Amendment, ASubscriptionAboveItsLimitEndsWithItsWindow) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    FakeRegion region({.seed = seed});
+    const SubscriberGroup group{&add_holder(region), &add_holder(region), &add_holder(region)};
+    const WallTime end = kTestStartWallTime + region.get_time().time_since_epoch() + 8s;
+    Rights rights{{{{"*"}, {}, end}, {{"*"}, end + 24h, end + 25h}}};
+    rights.max_subscriptions = 1;
+    for (const FakeHost* subscriber : group) amend_everywhere(region, *subscriber, rights);
+    region.run_for(7900ms);
+    ASSERT_EQ(count_suspended(group, "subscription_limit"), 2) << "seed " << seed;
+    region.run_for(2s);
+    for (const FakeHost* subscriber : group)
+      EXPECT_EQ(subscriber->verdicts.back().second.reason, "grant_not_started") << "seed " << seed;
+  }
+}
+
 TEST(Amendment, AnEdgeThatMissedAnExtensionCostsOnlyAFailover) {
   FakeRegion region({});
   FakeHost& holder = add_holder(region);

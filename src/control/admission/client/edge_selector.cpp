@@ -298,6 +298,8 @@ class Selector final : public EdgeSelector {
   bool is_primary_refused() {
     const std::vector<EdgeSession>& sessions = pool_.get_sessions();
     if (sessions.empty() || !sessions[0].is_connected) return true;
+    // No admission follows the end of a window, which the other edges and the gateways have to confirm.
+    if (is_outside_rights(sessions[0].denial)) return true;
     return sessions[0].denial != Denial::kNone && !(is_regional(sessions[0].denial) && pool_.needs_admission());
   }
 
