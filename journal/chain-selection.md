@@ -30,11 +30,14 @@ start back by reading that output. Replay, `--list`, `--follow` and `delete` use
 - The takeover's time was first taken from the common axis. An epoch's shift also has the overlap with its own successor, so clips lacked their last packets. It uses only the comparison of the clocks.
 - A clip within a fill first ran on until the standby's own timestamps left the range. With an earlier copy, 40 ms became 3 s.
 - The window saw exactly 30 s ahead. At a lag of 30 s, the error of the clock comparison left four packets `unordered`. It sees 31 s.
+- Clocks were compared only for epochs within 20 s of each other. A successor with a lag of 30 s then had none, and a deletion missed six copies in one of 1,000 seeds.
+- `--follow` ended at a packet after `--to`, although a later epoch with a slower clock had selected ones (3 of 1,500 seeds).
 - Every `new_stream` link was first taken as a lower bound. Release 0.3.0 also writes that join for a later copy, whose payloads then came twice.
 
 ## Cost
 
-A clip within 31 s of any saved side range reads up to 49,000 packets of context per epoch on each side of a time. Before, it read 32,768, and only if the side range had selected timestamps.
+A clip within 31 s of any saved side range reads up to 49,000 packets of context per epoch on each side of a time. For the tail before an exact link, that distance is the link's lag plus 4 s.
+Before, it read 32,768, and only if the side range had selected timestamps.
 `delete` reads the whole 31 s at any rate. No format or message changed.
 
 **Test.** `SelectionModelTest` has lags from -30 to 30 s, clock steps, outdated links and dropouts, and compares random clips, listings, time shifts and deletions with the encoder's stream.

@@ -13,4 +13,15 @@ The finder's cases then ended within 9 s. The independent check of that fix (mod
 - On a downlink of 9 Mbit/s, the duplicates cost a live subscriber of a 5 Mbit/s feed up to 470 packets, at 3 of 4 sites.
 - After a short fault of the nearest archive, a replay stayed on a slower one. It took over 100 s instead of 11 s.
 
-**Still open.** The `SlowLink.*Leaves*` tests are expected to fail.
+**Fix for replays.** Requests move, and are never duplicated. A link lags once its replies are 2 s behind the time that they cover. The replay then closes that channel, and prefers an archive that has not lagged, or that
+was 1.5 times as fast when it did. The nearer archive is preferred again after 5 s, and that time doubles. A first version compared no rates, and moved after growing timeouts. Behind a slow link of its own, the client then received 1.6 times the recording.
+
+| Simulated replay of 40 s at 1 Mbit/s | Time |
+|---|---|
+| The nearest link has 0.3 Mbit/s | 5.2 s |
+| Two links share 0.5 Mbit/s | 8.9 s |
+| The client's own link has 0.8 Mbit/s | 75 s, with 1.22 times the recording's bytes |
+
+**Cost.** Behind a slow link of its own, a client discards about 3 s of transfer for each further archive.
+
+**Tests.** `SlowLink.AReplay*`. A rebuild still stays on its peer, so `SlowLink.ARebuildLeaves*` are expected to fail.

@@ -87,7 +87,8 @@ bool EpochTimeline::is_position_a_lower_bound(const MergedEpoch& child, const Ep
   return is_same_spool || parent.last_time + kMaxInputLag < child.first_time - link.clock_offset;
 }
 
-// Each epoch follows the clock of the one that lasts longest among those that start before it.
+// Each epoch follows the clock of the one that lasts longest among those that start before it, if the two may have
+// copies of each other's payloads.
 void EpochTimeline::compare_clocks() {
   std::vector<EpochId> ids;
   ids.reserve(entries_.size());
@@ -98,7 +99,8 @@ void EpochTimeline::compare_clocks() {
     Entry& entry = entries_.at(id);
     const std::optional<EpochMarks>& marks = entry.epoch->knowledge.marks;
     if (!marks || marks->clock_leads.empty()) continue;
-    if (reference != nullptr && entry.epoch->first_time <= reference->epoch->last_time + kMaxClockDifference) {
+    if (reference != nullptr &&
+        entry.epoch->first_time <= reference->epoch->last_time + kMaxClockDifference + kMaxInputLag) {
       const Duration difference = reference->epoch->knowledge.marks->compare_clock(*marks);
       entry.shift = limit_shift(reference->shift + std::clamp(difference, -kMaxClockDifference, kMaxClockDifference));
       entry.clock_shift = entry.shift;

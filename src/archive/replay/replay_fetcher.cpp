@@ -14,6 +14,8 @@ constexpr Duration kWithheldRetryInterval = 100ms;
 // An archive is slow once its disk has kept the channel idle for this long, beyond half the time that its replies
 // cover.
 constexpr Duration kMaxIdleTime = 1s;
+// An archive whose link was slow is tried again after this time, because the fault may have been short. It doubles.
+constexpr Duration kMinReturnDelay = 5s;
 
 // The end of the first `count` members.
 Sequence find_window_end(const RangeSet& packets, uint64_t count) {
@@ -172,6 +174,7 @@ void ReplayFetcher::process_reply(Instant now, size_t archive_index, Bytes messa
                          ? std::max(source.idle_time - measure_span(result->runs) / 2, Duration{})
                          : Duration{};
   source.is_slow &= source.idle_time > 0s;
+  source.transfer.add_reply(now, measure_span(result->runs));
   // Readers of one stream do not interleave.
   const auto next = readers_.upper_bound({result->request.stream, result->request.range.begin});
   if (next != readers_.begin() && std::prev(next)->first.first == result->request.stream)
@@ -208,6 +211,7 @@ void ReplayFetcher::add_result(Instant now, size_t archive_index, Reader& reader
 void ReplayFetcher::cancel_requests(Instant now, size_t archive_index) {
   sources_[archive_index].client.cancel_requests();
   sources_[archive_index].idle_start.reset();
+  sources_[archive_index].transfer.reset_channel();
   const bool is_stalled = sources_[archive_index].stalled_time > timeout_;
   if (!is_stalled) change_time_ = now;
   for (auto& [key, reader] : readers_) {
@@ -221,6 +225,7 @@ Instant ReplayFetcher::send_requests(Instant now) {
   Instant deadline = kNever;
   for (size_t index = 0; index < sources_.size(); ++index) {
     if (BulkChannel* const channel = survey_.get_link(index).find_channel()) review_source(now, index, *channel);
+    if (BulkChannel* const channel = survey_.get_link(index).find_channel()) review_link(now, index, *channel);
   }
   for (auto& [key, reader] : readers_) {
     request_packets(now, key.first, reader);
@@ -243,6 +248,39 @@ void ReplayFetcher::review_source(Instant now, size_t archive_index, BulkChannel
   }
   if (!has_stalled) return;
   source.stalled_time += kFetchStallTimeout;
+  channel.close();
+}
+
+// Requests move, and are not duplicated: on a slow link of this host, the copies would compete with each other and with
+// live feeds.
+void ReplayFetcher::review_link(Instant now, size_t archive_index, BulkChannel& channel) {
+  Source& source = sources_[archive_index];
+  const auto prefer_archive = [&](size_t index) {
+    std::erase(preference_, index);
+    preference_.insert(preference_.begin(), index);
+  };
+  if (now >= source.return_time) {
+    source.return_time = kNever;
+    if (archive_index < preference_.front() && !sources_[preference_.front()].transfer.is_lagging())
+      prefer_archive(archive_index);
+  }
+  source.transfer.add_sample(now, source.client.get_outstanding_count() > 0 && channel.has_partial_message(),
+                             channel.get_received_bytes(), channel.get_round_trip());
+  if (!source.transfer.is_lagging()) return;
+  const auto is_alternative = [&](size_t index) {
+    const auto has_requested_packets = [&](const auto& entry) {
+      const std::vector<Supply>& supplies = entry.second.supplies;
+      return !supplies[index].held.get_intersection(supplies[archive_index].requested).is_empty();
+    };
+    return index != archive_index && !sources_[index].is_slow && sources_[index].stalled_time == 0s &&
+           sources_[index].transfer.may_be_faster_than(source.transfer) &&
+           std::ranges::any_of(readers_, has_requested_packets);
+  };
+  const auto alternative = std::ranges::find_if(preference_, is_alternative);
+  if (alternative == preference_.end()) return;
+  prefer_archive(*alternative);
+  source.return_delay = std::max(2 * source.return_delay, kMinReturnDelay);
+  source.return_time = now + source.return_delay;
   channel.close();
 }
 

@@ -5,6 +5,7 @@
 
 #include "archive/protocol/fetch.h"
 #include "archive/replay/recording_survey.h"
+#include "archive/replay/transfer_monitor.h"
 
 namespace feedrelay {
 
@@ -77,6 +78,9 @@ class ReplayFetcher {
     Duration idle_time{};     // For which it had requests and sent nothing, less what its replies have made up for.
     std::optional<Instant> idle_start;
     bool is_slow = false;
+    TransferMonitor transfer;
+    Instant return_time = kNever;  // When to prefer it again, after its link was left as too slow.
+    Duration return_delay{};
   };
 
   const StreamLimits& get_limits(const StreamKey& stream) const;
@@ -87,6 +91,7 @@ class ReplayFetcher {
                             SequenceRange awaited) const;
   void add_result(Instant now, size_t archive_index, Reader& reader, FetchResult result);
   void review_source(Instant now, size_t archive_index, BulkChannel& channel);
+  void review_link(Instant now, size_t archive_index, BulkChannel& channel);
   void request_packets(Instant now, const StreamKey& stream, Reader& reader);
 
   RecordingSurvey& survey_;

@@ -70,7 +70,7 @@ Instant ReplayFollower::poll(Instant now) {
     if (rights_end_ && now >= get_due_time(*rights_end_))
       finish(now, ReplayOutcome::kRefused, "the window of the grant has ended");
     if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to) &&
-        !is_finished_ && resolve_end(now))
+        !is_finished_ && resolve_end(now) && !has_selected_segment(awaited_epoch_, 0))
       finish_at_end_time(now);
     if (!is_finished_) deadline = std::min(deadline, fetcher_.send_requests(now));
   }
@@ -168,6 +168,7 @@ std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk(Instant now
     return intersect_ranges(segment.packets,
                             {0, epochs_.at({selection_.feed, segment.epoch}).knowledge.known.get_bounds().end});
   };
+  awaited_epoch_.reset();
   size_t first_index = 0;
   size_t end_index = 0;
   for (size_t index = 0; index < segments.size(); ++index) {
@@ -186,6 +187,7 @@ std::optional<ReplayFollower::Chunk> ReplayFollower::find_next_chunk(Instant now
       const WallTime start_time = segment.start_time - timeline_->get_shift(segment.epoch) + find_shift(segment.epoch);
       if (const Instant entry_time = get_due_time(start_time) - kFetchTime; now < entry_time) {
         chunk_search_time_ = entry_time;
+        awaited_epoch_ = segment.epoch;
         return std::nullopt;
       }
     }
@@ -296,6 +298,11 @@ Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketR
   }
   if (selection_.to && record.timestamp >= *selection_.to) {
     if (!resolve_end(now)) return kNever;
+    if (record.sequence >= state.certain_end && has_selected_segment(epoch, 1)) {
+      state.first_sequence = record.sequence + 1;
+      has_omitted_packet_ = delivered_epoch_.has_value();
+      return now;
+    }
     if (record.sequence >= state.certain_end) {
       finish(now);
       return kNever;
@@ -326,7 +333,8 @@ Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketR
   if (std::exchange(delivered_epoch_, epoch) != epoch) {
     if (!first_delivered_epoch_) first_delivered_epoch_ = epoch;
     report_skipped_packets(now);
-    const bool is_at_link = record.sequence == state.segment.packets.begin;
+    const bool is_at_link = record.sequence == state.segment.packets.begin && !has_omitted_packet_;
+    if (std::exchange(has_omitted_packet_, false)) listener_.on_discontinuity(header);
     listener_.on_source(header, {is_at_link ? std::optional(state.segment.join) : std::nullopt, true});
   }
   listener_.on_packet(now, header, record.payload);
@@ -391,6 +399,17 @@ void ReplayFollower::report_alternates() {
 
 Instant ReplayFollower::get_due_time(WallTime time) const {
   return Instant{time.time_since_epoch() - *clock_offset_} + distance_;
+}
+
+// A clock that is behind can have stamped packets before Selection::to that follow later ones, or are due after it.
+bool ReplayFollower::has_selected_segment(std::optional<EpochId> first_epoch, ptrdiff_t skipped_count) const {
+  const std::vector<ChainSegment>& segments = chain_.segments;
+  const auto first =
+      std::ranges::find_if(segments, [&](const ChainSegment& other) { return other.epoch == first_epoch; });
+  return first != segments.end() &&
+         std::any_of(first + skipped_count, segments.end(), [&](const ChainSegment& segment) {
+           return states_.at(segment.epoch).certain_end > segment.packets.begin;
+         });
 }
 
 // The feed has no packet from Selection::to on.

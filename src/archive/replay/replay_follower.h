@@ -76,6 +76,8 @@ class ReplayFollower final : public Node {
   void report_skipped_packets(Instant now);
   void report_alternates();
   Instant get_due_time(WallTime time) const;
+  // Searches the segments from that of `first_epoch` on, without the first `skipped_count`.
+  bool has_selected_segment(std::optional<EpochId> first_epoch, ptrdiff_t skipped_count) const;
   void finish_at_end_time(Instant now);
   void finish(Instant now, ReplayOutcome outcome = ReplayOutcome::kIncomplete, const std::string& problem = {});
 
@@ -98,6 +100,7 @@ class ReplayFollower final : public Node {
   EpochChain chain_;
   std::map<EpochId, EpochState> states_;
   std::optional<EpochId> fetched_epoch_;  // The last one that was entered.
+  std::optional<EpochId> awaited_epoch_;  // The next one, while it is too early to enter it.
   std::optional<Chunk> chunk_;
   std::deque<Entry> queue_;
   uint64_t queued_count_ = 0;                  // Of fetched packets.
@@ -108,7 +111,8 @@ class ReplayFollower final : public Node {
   ReplayResult result_;
   Instant chunk_search_time_ = kNever;  // When find_next_chunk may have a result.
   bool has_requested_end_ = false;
-  bool has_end_ = false;  // Selection::to is resolved.
+  bool has_end_ = false;             // Selection::to is resolved.
+  bool has_omitted_packet_ = false;  // Since the last delivered one, because of its timestamp.
   bool has_distance_ = false;
   bool was_on_time_ = false;
   bool is_late_ = false;

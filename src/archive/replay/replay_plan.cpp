@@ -16,6 +16,13 @@ double measure_rate(const MergedEpoch& epoch) {
          to_seconds(std::max<Duration>(epoch.last_time - epoch.first_time, 1s));
 }
 
+// An exact link has measured the lag. It can drift afterwards.
+Duration get_max_lag(const SideRange& side) {
+  constexpr Duration kMaxDrift = 3s;
+  const bool is_measured = side.relation == StreamRelation::kSame && side.role == EpochRole::kActive;
+  return is_measured ? std::min(std::chrono::abs(side.offset) + kMaxDrift, kMaxInputLag) : kMaxInputLag;
+}
+
 bool is_near(const MergedEpoch& epoch, WallTime time, Duration span) {
   return epoch.first_time - span <= time && time <= epoch.last_time + span;
 }
@@ -73,18 +80,21 @@ SequenceRange find_near_packets(const MergedEpoch& epoch, WallTime time, TimeBou
 
 void add_context(const ChainSelection& selection, WallTime time, TimeBoundary MergedEpoch::*boundary, Duration margin,
                  std::map<EpochId, SequenceRange>& context) {
-  const Duration span = get_context_span(selection, time) + margin;
-  const auto find_near = [&](const MergedEpoch& epoch) {
+  const Duration span_without_lag = get_context_span(selection, time) - kMaxInputLag + margin;
+  const auto find_near = [&](const MergedEpoch& epoch, Duration lag) {
     const uint64_t margin_count = estimate_packet_count(epoch, selection.get_margin() + margin);
-    return find_near_packets(epoch, time, epoch.*boundary, span, kMaxContextCount + margin_count);
+    return find_near_packets(epoch, time, epoch.*boundary, span_without_lag + lag, kMaxContextCount + margin_count);
   };
-  if (std::ranges::none_of(selection.get_chain().side_ranges, [&](const SideRange& side) {
-        const MergedEpoch& epoch = selection.get_epoch(side.epoch);
-        return !epoch.held.get_intersection({intersect_ranges(side.packets, find_near(epoch))}).is_empty();
-      }))
-    return;
+  std::optional<Duration> max_lag;
+  for (const SideRange& side : selection.get_chain().side_ranges) {
+    const MergedEpoch& epoch = selection.get_epoch(side.epoch);
+    const Duration lag = get_max_lag(side);
+    if (!epoch.held.get_intersection({intersect_ranges(side.packets, find_near(epoch, lag))}).is_empty())
+      max_lag = std::max(max_lag, std::optional(lag));
+  }
+  if (!max_lag) return;
   for (const auto& [stream, epoch] : selection.get_epochs()) {
-    if (const SequenceRange near = find_near(epoch); !near.is_empty())
+    if (const SequenceRange near = find_near(epoch, *max_lag); !near.is_empty())
       context[stream.epoch] = unite_ranges(context[stream.epoch], near);
   }
 }

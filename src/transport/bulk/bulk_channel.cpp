@@ -48,6 +48,7 @@ void BulkChannel::on_message(Instant now, size_t path_index, Bytes message) {
   receive_time_ = now;
   deadline_ = kLongAgo;
   if (const std::optional<BulkFrame> frame = BulkFrame::decode(message)) {
+    received_bytes_ += frame->fragment.size();
     if (frame->fragment.empty() || incoming_.add_fragment(*frame)) path.receiver.add_frame(now, *frame);
   } else if (const std::optional<BulkAck> ack = decode_message<BulkAck>(message)) {
     path.sender.process_ack(now, *ack);

@@ -47,6 +47,8 @@ class BulkChannel final : public ConnectionHandler {
   void set_base_delays(const std::vector<Duration>& delays);
   // When the peer last sent anything.
   Instant get_receive_time() const { return receive_time_; }
+  // Of all messages' fragments.
+  uint64_t get_received_bytes() const { return received_bytes_; }
   // Of the slowest path.
   Duration get_round_trip() const;
   // Returns `now` if the channel has just closed.
@@ -74,6 +76,7 @@ class BulkChannel final : public ConnectionHandler {
   std::vector<Path> paths_;
   Instant ack_time_;
   Instant receive_time_ = kLongAgo;
+  uint64_t received_bytes_ = 0;
   Instant deadline_ = kLongAgo;
 };
 

@@ -86,10 +86,15 @@ TEST_F(SelectionEnds, PacketsThatAreLeftOutAtALargeClockStepAreADiscontinuity) {
   link_epoch(end, EpochJoin::kExact, main_.clock_error);
   publish(200);
   main_.stop();
-  const PayloadRecord replay = replay_payloads(cluster_, {kFeed, {}, times_[200]});
-  EXPECT_EQ(replay.format_runs(), "0-199 4000-4099");
-  EXPECT_EQ(replay.discontinuities, std::vector<size_t>{200});
-  EXPECT_EQ(replay.sources.back().second.join, std::nullopt);
+  const Selection selection{kFeed, {}, times_[200]};
+  std::array<PayloadRecord, 2> records{replay_payloads(cluster_, selection)};
+  const auto follower = cluster_.start_follower(records[1], selection, 0s);
+  finish_following(records[1]);
+  for (const PayloadRecord& record : records) {
+    EXPECT_EQ(record.format_runs(), "0-199 4000-4099");
+    EXPECT_EQ(record.discontinuities, std::vector<size_t>{200});
+    EXPECT_EQ(record.sources.back().second.join, std::nullopt);
+  }
 }
 
 TEST_F(SelectionEnds, NoProblemSuggestsDeletingFromAnEpochThatIsOnAir) {

@@ -288,7 +288,7 @@ class SelectionModel {
     link_epoch(host, end, EpochJoin::kExact, host.publisher.clock_error - previous_error);
   }
 
-  // Release 0.3.0 then links to the position that its spool had stored last.
+  // Release 0.3.0 then links to the position that its spool had stored last. Later releases may name no parent.
   void restart_after_power_loss() {
     Host& host = get_active();
     StreamPosition end = get_end(host);
@@ -300,7 +300,8 @@ class SelectionModel {
     run_ticks(random_.draw_index(kMaxRestartTicks - kTicksPerSecond));
     host.publisher.start();
     start_recording(host);
-    link_epoch(host, end, draw_flag() ? EpochJoin::kNewStream : EpochJoin::kEstimated);
+    link_epoch(host, end.end % 3 == 0 ? std::nullopt : std::optional(end),
+               draw_flag() ? EpochJoin::kNewStream : EpochJoin::kEstimated);
   }
 
   // The standby records from 2 s before a dropout of the active input to 2 s after it, by the payloads.
@@ -388,6 +389,9 @@ TEST_P(SelectionModelTest, EachSelectionIsAContiguousPartOfTheEncodersStream) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SelectionModelTest, list_model_seeds(30));
+// A time shift's last selected epoch is due after its end time, or follows packets after it. A successor starts over 20
+// s after its parent's end, with another clock.
+INSTANTIATE_TEST_SUITE_P(Regressions, SelectionModelTest, testing::Values(40063, 41683, 41450));
 
 }  // namespace
 }  // namespace feedrelay

@@ -66,19 +66,42 @@ class SlowLink : public testing::Test {
 TEST_F(SlowLink, AReplayLeavesTheArchiveBehindIt) {
   limit_rate(1, kClientHost, 0.3);
   const double replay_seconds = measure_replay_seconds();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(replay_seconds, 10), "replay_seconds");
+  EXPECT_LT(replay_seconds, 10);
 }
 
 TEST_F(SlowLink, AReplayLeavesTwoArchivesBehindIt) {
   limit_rate(2, kClientHost, 0.5);
   const double replay_seconds = measure_replay_seconds();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(replay_seconds, 15), "replay_seconds");
+  EXPECT_LT(replay_seconds, 15);
 }
 
 TEST_F(SlowLink, AReplayBehindItDuplicatesLittleTraffic) {
   limit_rate(3, kClientHost, 0.8);
   measure_replay_seconds();
   EXPECT_LT(delivered_bytes_ / kRecordedBytes, 1.3);
+}
+
+TEST_F(SlowLink, AReplayReturnsToTheFastestOfThreeSlowArchives) {
+  limit_rate(1, kClientHost, 0.8);
+  const auto first_filter = cluster_.network.filter;
+  Instant other_queue_end = kLongAgo;
+  cluster_.network.filter = [&](SentDatagram& datagram) {
+    if (!first_filter(datagram)) return false;
+    SocketAddress source = datagram.source;
+    source.port = 0;
+    if (datagram.destination.ip != make_test_address(kClientHost).ip || limited_sources_.empty() ||
+        limited_sources_.contains(source))
+      return true;
+    const Instant now = cluster_.network.get_time();
+    if (other_queue_end > now + 100ms) return false;
+    other_queue_end = std::max(other_queue_end, now) + static_cast<int64_t>(datagram.bytes.size()) * 40us;
+    datagram.delay += other_queue_end - now;
+    return true;
+  };
+  // The nearest archive alone needs 60 s, and another one 250 s.
+  const double replay_seconds = measure_replay_seconds();
+  EXPECT_LT(replay_seconds, 90);
+  cluster_.network.filter = first_filter;
 }
 
 TEST_F(SlowLink, ARebuildLeavesThePeerBehindItAndStoresEachPacketOnce) {
