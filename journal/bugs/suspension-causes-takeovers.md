@@ -6,6 +6,7 @@
 
 **Cause.** An ingest that sheds a feed stops requesting it, and still told the standby that it lacked requested packets.
 
-**Fix.** It reports no stall while it sheds the feed. A standby meanwhile takes over only from a publisher that is silent or lacks input.
+**Fix.** It reports no stall while it sheds the feed. That left up to five takeovers, because the gateways move the feed between the ingests. So it also tells the standby, in an appended field.
+For one delay afterwards, a standby takes over only from a publisher that is silent or lacks input.
 
-**Test.** `PublisherViews.AnIngestThatShedsAFeedReportsNoStallOfItsPublisher`.
+**Tests.** `PublisherViews.AnIngestThatShedsAFeedReportsNoStallOfItsPublisher`, `StandbyMonitorTest.IgnoresAStallThatFollowsTheSheddingOfTheFeed`.

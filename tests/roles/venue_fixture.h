@@ -257,6 +257,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   }
   void on_release(Instant now, Instant /*deadline*/, std::span<const Packet* const> packets,
                   const MediaKey& key) override {
+    if (!joins_.empty()) joins_.back() = last_join_;
     std::array<uint8_t, kMaxPayloadBytes> buffer{};
     for (const Packet* packet : packets)
       releases_.push_back({now, packet->get_header(), load_integer<uint64_t>(packet->decrypt(key, buffer).data())});
@@ -265,8 +266,8 @@ class StandbyTest : public testing::Test, private SubscriberListener {
     ++gap_count_;
     gap_packet_count_ += range.get_size();
   }
-  void on_epoch_join(JoinFlags flags) override { joins_.push_back(flags); }
-  void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
+  void on_epoch_join(JoinFlags flags) override { last_join_ = flags; }
+  void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override { joins_.push_back(last_join_); }
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   void on_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
@@ -278,6 +279,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   std::deque<Relay> relays_;
   std::array<size_t, 2> ingest_indexes_{0, 1};  // Into `relays_`.
   std::optional<Subscriber> subscriber_;
+  JoinFlags last_join_;
   Instant start_time_;
   uint64_t next_number_ = 0;
 };

@@ -197,12 +197,18 @@ void ReleaseBuffer::leave_epoch(Instant now, const EpochSummary& successor) {
   // After a partition, the successor may continue another epoch than the one that was released.
   const bool is_child = !successor.cut || successor.cut->epoch == current_->epoch;
   const Epoch* const held = is_child ? feed_.find_epoch(successor.id) : nullptr;
-  listener_.on_epoch_join(held != nullptr ? held->get_info().join_flags : JoinFlags());
+  const JoinFlags flags = held != nullptr ? held->get_info().join_flags : JoinFlags();
+  is_join_undecided_ = held != nullptr && flags.get_join() == EpochJoin::kEstimated;
+  listener_.on_epoch_join(flags);
   listener_.on_epoch_changed(now, successor.id);
 }
 
 // Returns the slot of the next held packet, or kNever.
 Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
+  if (is_join_undecided_ && epoch.get_info().join_flags.get_join() != EpochJoin::kEstimated) {
+    is_join_undecided_ = false;
+    listener_.on_epoch_join(epoch.get_info().join_flags);
+  }
   const PacketRing& ring = epoch.get_ring();
   ring.prefetch_index(current_->next, last_run_size_ + 8);
   std::array<const Packet*, kMaxRunPackets> run;
@@ -231,6 +237,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     }
     report_gap(now, sequence);
     signal_.record_release(now);
+    is_join_undecided_ = false;
 
     const WallTime key_end{kKeyPeriod * static_cast<int64_t>(get_key_generation(first.get_header().timestamp) + 1)};
     const WallTime last_due = std::min(epoch.get_timestamp(now + lookahead_ + burst_lead), key_end - 1ns);

@@ -76,6 +76,7 @@ class ReleaseBuffer {
   std::optional<EarlyRelease> early_release_;
   SignalMonitor signal_;
   std::optional<Position> current_;
+  bool is_join_undecided_ = false;        // The current epoch was entered as `estimated`, and has had no packet since.
   Instant last_slot_;                     // Of the current epoch, which the feed may have dropped.
   std::vector<Position> left_positions_;  // Where earlier epochs were left, in case one of them resumes.
   std::deque<Checkpoint> checkpoints_;

@@ -31,7 +31,8 @@ class ReleaseListener {
   virtual void on_gap(Instant now, EpochId epoch, SequenceRange range) = 0;
   // A packet that had arrived is dropped, because this thread ran `lateness` after its slot. A gap follows.
   virtual void on_late_packet(Duration /*lateness*/) {}
-  // Describes the change that on_epoch_changed reports next.
+  // Describes the change that on_epoch_changed reports next. After an estimated join, it is called again before the
+  // epoch's first packet, if the publisher has decided on another one by then.
   virtual void on_epoch_join(JoinFlags /*flags*/) {}
   // Not called for the first epoch of a subscription.
   virtual void on_epoch_changed(Instant now, EpochId epoch) = 0;

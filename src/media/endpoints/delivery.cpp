@@ -24,6 +24,7 @@ constexpr Duration kDropReportInterval = 5s;
 }  // namespace
 
 void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) {
+  report_epoch_change(join_flags_);
   update_connection(now);
   for (size_t index = 0; index < packets.size(); ++index) {
     // The packets have left the CPU cache during the delay.
@@ -48,6 +49,7 @@ void Delivery::on_release(Instant now, Instant deadline, std::span<const Packet*
 }
 
 void Delivery::on_gap(Instant now, EpochId epoch, SequenceRange range) {
+  report_epoch_change(join_flags_);
   flush_queue(now);
   counters_.gap_packets += range.get_size();
   report_gap(now, {epoch, range, late_count_ >= range.get_size() ? GapCause::kHostLate : GapCause::kNotArrived});
@@ -63,8 +65,15 @@ void Delivery::on_late_packet(Duration lateness) {
 
 void Delivery::on_epoch_changed(Instant now, EpochId epoch) {
   flush_queue(now);
+  if (pending_change_) report_epoch_change(pending_change_->flags);
+  pending_change_ = {epoch, join_flags_};
+  if (join_flags_.get_join() != EpochJoin::kEstimated) report_epoch_change(join_flags_);
+}
+
+void Delivery::report_epoch_change(JoinFlags flags) {
+  if (!pending_change_) return;
+  const EpochId epoch = std::exchange(pending_change_, std::nullopt)->epoch;
   spdlog::info("{}the feed's publisher has restarted, or its standby has taken over", log_prefix_);
-  const JoinFlags flags = std::exchange(join_flags_, {});
   events_.write_event("epoch_changed", {{"epoch", static_cast<uint64_t>(epoch)},
                                         {"join", get_join_name(flags.get_join())},
                                         {"tail_unknown", flags.is_tail_unknown()}});
@@ -110,6 +119,7 @@ Instant Delivery::poll(Instant now) {
 }
 
 void Delivery::finish(Instant now) {
+  report_epoch_change(join_flags_);
   flush_queue(now);
   if (result_) result_ = output_.finish();
   next_drop_report_time_ = kLongAgo;

@@ -74,6 +74,13 @@ class Delivery final : public ReleaseListener {
     GapCause cause{};
   };
 
+  struct EpochChange {
+    EpochId epoch{};
+    JoinFlags flags;  // When the epoch was entered.
+  };
+
+  // Does nothing without `pending_change_`.
+  void report_epoch_change(JoinFlags flags);
   void update_connection(Instant now);
   void set_connected(bool is_connected);
   void write_timely_packets(Instant now);
@@ -101,7 +108,9 @@ class Delivery final : public ReleaseListener {
   std::vector<Bytes> payloads_;
   std::vector<PacketHeader> headers_;  // Of payloads_.
   std::optional<Gap> pending_gap_;
-  JoinFlags join_flags_;  // Of the next change of epoch.
+  JoinFlags join_flags_;  // The last ones.
+  // An estimated join waits for the epoch's first packet, because a publisher without input has not compared it yet.
+  std::optional<EpochChange> pending_change_;
   Instant retry_time_ = kLongAgo;
   Instant connection_check_time_ = kNever;  // Until the first release.
   bool is_connected_ = true;

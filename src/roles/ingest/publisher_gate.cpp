@@ -132,6 +132,7 @@ class PublisherGate::Session final : public ConnectionHandler {
       // The view of a publisher expires before a much later copy has reached its last packet.
       if (reply.probe_result->match && !reply.view.active) reply.view.active = *succession.find_predecessor(request);
     }
+    reply.is_feed_shed = gate_.views_.is_feed_shed(request.feed);
     if (reply.view.active) reply.coverage = gate_.views_.find_coverage(request.feed, *reply.view.active);
   }
 

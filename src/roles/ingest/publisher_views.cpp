@@ -92,7 +92,7 @@ PublisherView PublisherViews::get_own_view(Instant now, const std::string& feed,
   if (view.has_standby) view.standby_run = views.standby_run;
   const Feed* packets = find_feed(feed);
   // An ingest that sheds the feed does not request its packets, from any publisher.
-  if (packets != nullptr && packets->demand.first_slot != kNever && packets->get_offer().shortage == Shortage::kNone)
+  if (packets != nullptr && packets->demand.first_slot != kNever && !is_feed_shed(feed))
     view.missing_time = packets->get_first_missing_slot(now) - delay_;
   return view;
 }
@@ -119,6 +119,11 @@ Term PublisherViews::get_highest_term(const std::string& feed) const {
 bool PublisherViews::has_gateway(Instant now, const std::string& feed) const {
   const auto views = feeds_.find(feed);
   return views != feeds_.end() && now - views->second.gateway_report_time < get_standby_timeout(delay_);
+}
+
+bool PublisherViews::is_feed_shed(const std::string& feed) const {
+  const Feed* packets = find_feed(feed);
+  return packets != nullptr && packets->get_offer().shortage != Shortage::kNone;
 }
 
 void PublisherViews::send_report(Instant now, const std::string& feed, FeedViews& views, bool needs_last_packet) const {

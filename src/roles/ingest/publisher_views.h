@@ -43,6 +43,7 @@ class PublisherViews {
   Term get_highest_term(const std::string& feed) const;
   // As in PublishReply. Gateways return the reports of a feed with a standby even if they do not pull it.
   bool has_gateway(Instant now, const std::string& feed) const;
+  bool is_feed_shed(const std::string& feed) const;
   SuccessionLog& get_succession(const std::string& feed) { return feeds_[feed].succession; }
   // Of the epoch that a standby would cut.
   std::optional<Coverage> find_coverage(const std::string& feed, const ActivePublisher& active) const;

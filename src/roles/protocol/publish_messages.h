@@ -255,7 +255,8 @@ struct PublishReply {
   std::optional<LastPacket> announced_end;
   uint64_t max_unannounced_count = 0;               // An upper estimate of the packets that have followed it.
   std::optional<Duration> predecessor_loop_period;  // The last one that the publisher of `predecessor` has sent.
-  bool has_gateway = false;  // For a standby: a gateway has sent a report of the feed within the standby timeout.
+  bool has_gateway = false;   // For a standby: a gateway has sent a report of the feed within the standby timeout.
+  bool is_feed_shed = false;  // For a standby: the ingest lacks the capacity for the feed.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
@@ -264,6 +265,7 @@ struct PublishReply {
     if (announced_end) visit(max_unannounced_count);
     if (predecessor) visit(predecessor_loop_period);
     visit(has_gateway);
+    visit_appended(visit, is_feed_shed);
   }
 };
 

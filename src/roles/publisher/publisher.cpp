@@ -519,7 +519,7 @@ class Publisher::State final : public FeedProvider {
       standby_replies.push_back({reply->request_time, session->get_reply_time() - reply->request_time,
                                  session->get_min_round_trip(), reply->view, reply->coverage,
                                  reply->highest_term.number, session->get_connection_time(), reply->has_gateway,
-                                 reply->probe_result});
+                                 reply->probe_result, reply->is_feed_shed});
     }
     const Duration timeout = get_standby_timeout(stamper_.get_delay());
     if (standby_reply) {

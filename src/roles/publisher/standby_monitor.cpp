@@ -60,6 +60,7 @@ void StandbyMonitor::add_replies(std::span<const StandbyReply> replies, Duration
   const Duration timeout = get_standby_timeout(delay);
   Instant request_time = kLongAgo;
   for (const StandbyReply& reply : replies) {
+    if (reply.is_feed_shed) shedding_time_ = std::max(shedding_time_, reply.request_time);
     if (reply.probe_result) aligner_.add_probe_result(reply.request_time, *reply.probe_result);
     if (is_timely(reply, timeout)) request_time = std::max(request_time, reply.request_time);
   }
@@ -455,7 +456,9 @@ Duration StandbyMonitor::measure_stall(Instant now, const InputHistory& history,
   // A relay that opens the feed while the encoder is silent cannot tell that it lacks nothing.
   const Duration stalled_time = std::min(
       stall_, measure_wait(history, history.find_after(view_time_ - lag_ - aligner_.get_input_lead() - timeout)));
-  return is_congested || !is_input_complete ? Duration{} : stalled_time / timeout_count;
+  // The gateways move a feed that one ingest sheds between the ingests, which then lack its packets for a delay.
+  const bool is_shed = view_time_ < shedding_time_ + delay;
+  return is_congested || is_shed || !is_input_complete ? Duration{} : stalled_time / timeout_count;
 }
 
 std::optional<Takeover> StandbyMonitor::find_takeover(Instant now, const InputHistory& history, Duration delay) {

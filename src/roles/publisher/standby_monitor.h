@@ -22,6 +22,7 @@ struct StandbyReply {
   Instant connection_time = kLongAgo;
   bool has_gateway = true;
   std::optional<ProbeResult> probe_result{};
+  bool is_feed_shed = false;
 };
 
 struct Takeover {
@@ -136,6 +137,7 @@ class StandbyMonitor {
   // This copy of the stream paused when the active publisher fell silent, and that one has not been heard since.
   bool has_possible_dropout_ = false;
   Instant isolation_time_ = kLongAgo;  // The last view time at which no ingest had a gateway.
+  Instant shedding_time_ = kLongAgo;   // The last request time at which an ingest shed the feed.
   bool needs_recording_ = false;
   Instant recording_end_time_ = kLongAgo;  // By then, this input has passed a restarted publisher's downtime.
   Instant start_time_ = kNever;            // Of the first call of needs_recording.

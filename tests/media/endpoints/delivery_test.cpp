@@ -82,6 +82,15 @@ class DeliveryTest : public testing::Test {
   EventFields last_event_;
 };
 
+TEST_F(DeliveryTest, AnEstimatedJoinWaitsForTheFirstPacketOfItsEpoch) {
+  delivery_.on_epoch_join({});
+  delivery_.on_epoch_changed(Instant(1s), kEpoch);
+  delivery_.on_epoch_join({EpochJoin::kNewStream, true});
+  release_packet(5s, 0, true);
+  EXPECT_THAT(finish_delivery(), ElementsAre("epoch_changed", "started", "delivery_record"));
+  EXPECT_THAT(file_.read_text(), testing::HasSubstr("new_stream"));
+}
+
 TEST_F(DeliveryTest, NoticesDuringAPauseThatItsReceiverLeavesAndReturns) {
   release_packet(0ms, 0, true);
   output_.has_receiver = false;

@@ -87,6 +87,17 @@ TEST_F(HandoverTest, RtpSequenceNumbersContinueIfThePublisherAndBothIngestsResta
 }
 
 // Only the spool knows the last number.
+TEST_F(HandoverTest, TheJoinOfAPublisherThatStartsBeforeItsEncoderIsDecidedByItsFirstInput) {
+  encode_for(3s);
+  finish_publisher(main_);
+  encode_for(5s);
+  start_publisher(main_);
+  encode_for(4s);
+  main_.encoder.get_payload = [](uint64_t number) { return number; };
+  encode_for(4s);
+  EXPECT_EQ(joins_.at(joins_.size() - 1).get_join(), EpochJoin::kNewStream);
+}
+
 TEST_F(HandoverTest, RtpSequenceNumbersContinueIfTheGatewayRestartsToo) {
   encode_for(2s);
   kill_publisher(main_);
@@ -258,9 +269,7 @@ class LaterCopyHandoverTest : public HandoverTest, public testing::WithParamInte
     if (start_offset >= 0s) start_publisher(spare_);
     encode_for(4s - std::max(start_offset, Duration{}));
     expect_whole_stream(lag + 20ms);
-    // The subscriber enters the epoch one delay after its acceptance, even if the input has yet to reach the join.
-    const bool is_decided = lag - std::max(start_offset, Duration{}) < kDelay;
-    EXPECT_EQ(get_join(), is_decided ? EpochJoin::kExact : EpochJoin::kEstimated);
+    EXPECT_EQ(get_join(), EpochJoin::kExact);
     EXPECT_EQ(get_rtp_step(find_takeover()), 1);
   }
 };

@@ -43,5 +43,40 @@ TEST(PublishMessages, TheLongestRequestFitsInADatagram) {
   EXPECT_LE(encode_message(request).size() + segment_bytes, kMaxMessageBytes);
 }
 
+TEST(PublishMessages, TheLongestReplyToAStandbyFitsInADatagram) {
+  const StreamTail tail{std::vector(StreamTail::kMaxRunCount, StreamTail::Run{kLargeNumber >> 22, 100'000}),
+                        ClockReference{0x1ffe, uint64_t{300} << 33}};
+  const LastPacket last{{kEpoch, kSequence, kTimestamp, tail}, kTime};
+  const Checkpoint checkpoint{kEpoch, kSequence, kTimestamp, kTime, kLargeNumber, kLargeNumber};
+  const Term term{1000, kTimestamp, kLargeNumber};
+  const ActivePublisher active{.term = term,
+                               .epoch = kEpoch,
+                               .request_time = kTime,
+                               .heard_time = kTime,
+                               .checkpoints = {checkpoint, checkpoint},
+                               .content_time = kTime,
+                               .round_trip = 1s,
+                               .is_takeover = true,
+                               .final_packet = last,
+                               .first_packet = FirstPacket{kTime, kLargeNumber},
+                               .cut = EpochCut{kEpoch, kSequence, kTimestamp, true, kTimestamp, kTimestamp},
+                               .loop_period = 30s};
+  const PublishReply reply{
+      .verdict = {Decision::kQueued, kStandbyReason},
+      .parameters = {30s, DataRate::from_mbps(1000)},
+      .request_time = kTime,
+      .wall_time = kTimestamp,
+      .predecessor = last,
+      .send_time = kTime,
+      .view = {true, active, kTime, true, StandbyRun{kEpoch, kLargeNumber, kTimestamp, kTimestamp}},
+      .coverage = Coverage{.epoch = kEpoch, .end = kTimestamp, .sequence_end = kSequence},
+      .highest_term = term,
+      .probe_result = ProbeResult{kSequence, kTime, 30s, ProbeMatch{kSequence, 30s}},
+      .announced_end = LastPacket{{kEpoch, kSequence, kTimestamp}, kTime},
+      .max_unannounced_count = 30'000,
+      .predecessor_loop_period = 30s};
+  EXPECT_LE(encode_message(reply).size(), kMaxMessageBytes);
+}
+
 }  // namespace
 }  // namespace feedrelay

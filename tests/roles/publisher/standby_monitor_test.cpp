@@ -33,6 +33,7 @@ class StandbyMonitorTest : public testing::Test {
         reply.round_trip = stall_queue_delay_;
       }
       std::array replies{reply, reply};
+      replies[0].is_feed_shed = is_shed_at_stall_ && now > stall_time_ && now < stall_time_ + 200ms;
       if (now > stall_time_) replies[0].round_trip += ingest_queue_delay_;
       monitor_.add_replies(replies, kNetworkDelay);
       if (auto takeover = monitor_.find_takeover(now, history_, kNetworkDelay)) return takeover;
@@ -53,6 +54,7 @@ class StandbyMonitorTest : public testing::Test {
   Duration stall_queue_delay_{};
   Duration stall_report_delay_{};
   Duration ingest_queue_delay_{};  // At one of two ingests, after `stall_time_`.
+  bool is_shed_at_stall_ = false;
   std::optional<Coverage> coverage_;
   InputHistory history_;
   StandbyMonitor monitor_;
@@ -90,6 +92,12 @@ TEST_F(StandbyMonitorTest, AnswersAStallOfOneSecond) {
 TEST_F(StandbyMonitorTest, LeavesAStallOfOneSecondAtAChokedIngestToTheGateways) {
   stall_end_ = Instant{6s};
   ingest_queue_delay_ = 40ms;
+  EXPECT_NE(find_reason_after_stall(), "delivery_stalled");
+}
+
+TEST_F(StandbyMonitorTest, IgnoresAStallThatFollowsTheSheddingOfTheFeed) {
+  stall_end_ = Instant{7s};
+  is_shed_at_stall_ = true;
   EXPECT_NE(find_reason_after_stall(), "delivery_stalled");
 }
 
