@@ -74,6 +74,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Standby publisher](standby-publisher.md)
 - [Epoch links](epoch-links.md)
 - [Anchor lists](anchor-lists.md)
+- [Input alignment of a standby](input-alignment.md)
 - [The wall clock of timestamps](publisher-time.md)
 - [Switching between a main and a backup encoder](encoder-switching.md)
 - [Marking the last PAT before a keyframe](keyframe-marking.md)
