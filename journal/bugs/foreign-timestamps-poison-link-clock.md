@@ -11,7 +11,8 @@ so the gateway's offsets were half an hour off, and so were the slots of whoever
 One such sample is the link's shortest round trip for good. The wait of the oldest unread datagram was not checked against steps at all.
 
 **Fix.** The invariant is that no datagram has waited for longer than the monotonic time since its socket was last empty. Both clocks are read before that read, and a timestamp outside the interval is ignored.
+The estimator also drops a sample whose round trip is negative, since a peer of an earlier release can still report such a wait.
 
-**Test.** `InputTimestamps.*`.
+**Tests.** `InputTimestamps.*` and `ClockEstimatorQueueTest.IgnoresASampleWithANegativeRoundTrip`.
 
 **Cost.** One more reading of the wall clock for each wakeup of a socket. A datagram that the kernel queues over 1 ms after stamping it may count as not having waited.

@@ -19,6 +19,8 @@ constexpr Duration kSteadyTolerance = 5ms;
 constexpr size_t kMinSteadyCount = 3;
 constexpr Duration kMinSampleSpan = kWindow / 3;
 constexpr Duration kMinSampleInterval = 5ms;
+// The two directions of a sample may be seconds apart, so drift can make their sum slightly negative.
+constexpr Duration kMinRoundTrip = -10ms;
 // Of an estimate within its lifetime.
 constexpr Duration kMaxPriorDrift = 15ms;
 constexpr Duration kNoSample = kNever.time_since_epoch();
@@ -47,6 +49,8 @@ bool ClockEstimator::Minima::is_steady() const {
 }
 
 void ClockEstimator::add_sample(Instant now, size_t path_index, Duration inbound, Duration outbound, bool is_lossy) {
+  // A step of a wall clock has passed as a wait in a socket. The sample would remain the best one.
+  if (inbound + outbound < kMinRoundTrip) return;
   if (!offset_) adopt_prior_estimate(inbound, outbound);
   if (now >= window_end_) {
     close_window();

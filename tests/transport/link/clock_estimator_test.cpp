@@ -43,6 +43,14 @@ INSTANTIATE_TEST_SUITE_P(DriftAndRouteChanges, ClockEstimatorTest,
                                          ClockCase{-100, 100ms, 0ms, 3ms}, ClockCase{100, 0ms, 100ms, 3ms},
                                          ClockCase{-100, 0ms, 100ms, 3ms}, ClockCase{100, 30ms, 60ms, 3ms}));
 
+TEST(ClockEstimatorQueueTest, IgnoresASampleWithANegativeRoundTrip) {
+  ClockEstimator estimator;
+  for (int index = 0; index < 10; ++index)
+    estimator.add_sample(Instant{index * 1s}, 0, 1010ms, index == 5 ? -2990ms : -990ms);
+  EXPECT_EQ(estimator.get_offset(), 1000ms);
+  EXPECT_EQ(estimator.get_round_trip(), 20ms);
+}
+
 // The true offset is 1 s. Each direction takes 10 ms, and the inbound one has a queue of 200 ms.
 Duration estimate_offset_behind_queue(std::vector<ClockEstimate> prior_estimates) {
   ClockEstimator estimator;
