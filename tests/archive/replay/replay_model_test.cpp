@@ -192,11 +192,12 @@ class ReplayModel {
     const bool has_fault = Random(host.seed + index / 2).draw_index(100) < kLossPercent;
     const bool is_lost = Random(~host.seed + index).draw_index(100) < kLossPercent;
     const PayloadId id{host.encoder, input_fault_ == InputFault::kReordering && has_fault ? index ^ 1 : index};
-    if (&host == replaced_host_) tail_times_[id] = host.publisher.get_time() - age;
+    if (&host == replaced_host_ && tick_ <= tail_end_tick_) tail_times_[id] = host.publisher.get_time() - age;
     if (input_fault_ >= InputFault::kLoss && is_lost) return;
     const uint64_t step = index - std::exchange(host.last_index, index);
     host.publisher.publish(id, age, input_fault_ == InputFault::kRtpLoss && step <= kMaxRtpStep ? step : 0);
     if (host.publisher.has_live_path) aired_.insert(id);
+    if (&host != replaced_host_ && age == 0s) tail_end_tick_ = std::min(tail_end_tick_, tick_);
   }
 
   void run_ticks(uint64_t count) {
@@ -314,8 +315,8 @@ class ReplayModel {
     add_history(
         fmt::format("is replaced: late {}, cut {}, accepted {}", is_late, has_cut, replaced.publisher.is_accepted));
     replaced_host_ = is_seamless ? &replaced : nullptr;
+    tail_end_tick_ = std::numeric_limits<uint64_t>::max();
     run_ticks(is_late ? draw_ticks() : 25);
-    replaced_host_ = nullptr;
     successor.publisher.start_epoch(has_cut ? std::optional(cut) : std::nullopt);
     link_epoch(successor, has_cut ? std::optional(StreamPosition{cut.epoch, cut.end}) : std::nullopt,
                is_seamless ? EpochJoin::kExact : EpochJoin::kNewStream, clock_offset + (is_seamless ? lag : 0s));
@@ -355,8 +356,9 @@ class ReplayModel {
   size_t active_index_ = 0;
   uint64_t tick_ = kFirstTick;
   std::set<PayloadId> aired_;
-  const Host* replaced_host_ = nullptr;       // From a seamless cut to the takeover.
-  std::map<PayloadId, WallTime> tail_times_;  // Its timestamps in that time.
+  const Host* replaced_host_ = nullptr;       // At the last seamless cut.
+  uint64_t tail_end_tick_ = 0;                // When its successor had caught up.
+  std::map<PayloadId, WallTime> tail_times_;  // Its timestamps between the two.
   std::string history_;
 };
 
