@@ -27,6 +27,7 @@ start back by reading that output. Replay, `--list`, `--follow` and `delete` use
 - `delete` first erased the same contiguous part. After a clock step that includes packets which were only ever stamped outside the range; 5 of the old model's 60 seeds showed it. A deletion now erases
   only the selected timestamps of the publisher on air, their copies, and fills that never aired.
 - `delete` first located a tail's copies by counting, as a replay does. That erased five later payloads. It compares payloads instead.
+- `delete` first erased all between two erased fills of one recording. In one of 4,000 seeds, that included 5 s which had aired outside the range.
 - The takeover's time was first taken from the common axis. An epoch's shift also has the overlap with its own successor, so clips lacked their last packets. It uses only the comparison of the clocks.
 - A clip within a fill first ran on until the standby's own timestamps left the range. With an earlier copy, 40 ms became 3 s.
 - The window saw exactly 30 s ahead. At a lag of 30 s, the error of the clock comparison left four packets `unordered`. It sees 31 s.

@@ -90,6 +90,7 @@ void CopySearch::add_step(const Step& step) {
   const StreamKnowledge& knowledge = selection_.get_epochs().at(stream).knowledge;
   const bool has_own_time = knowledge.air_time.get_ranges().contains(AirTime::to_position(packet.timestamp)) ||
                             (knowledge.marks && knowledge.marks->latest_end_time);
+  packet.is_aired_fill = step.kind == Step::Kind::kPacket && parts_[step.part_index].side && has_own_time;
   const auto withheld = plan_.side_packets.find(stream.epoch);
   packet.is_withheld_tail = withheld != plan_.side_packets.end() && withheld->second.contains(step.record.sequence) &&
                             selection_.contains_time(packet.timestamp) &&
@@ -144,10 +145,13 @@ void CopySearch::mark_copies() {
   }
 }
 
-void CopySearch::add_range(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate) {
+void CopySearch::add_ranges(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate) {
   std::optional<Copies> copies;
   for (const auto& [sequence, packet] : packets_[part_index]) {
-    if (!predicate(packet)) continue;
+    if (!predicate(packet)) {
+      if (copies && packet.is_aired_fill) copies_.push_back(*std::exchange(copies, std::nullopt));
+      continue;
+    }
     if (!copies) copies = {parts_[part_index].stream.epoch, {sequence, sequence}, packet.timestamp};
     copies->range.end = sequence + 1;
     copies->last_timestamp = packet.timestamp;
@@ -159,10 +163,10 @@ void CopySearch::add_range(size_t part_index, const std::function<bool(const Sca
 void CopySearch::add_copies() {
   const Border& border = borders_.front();
   for (size_t index = 0; index < parts_.size(); ++index) {
-    add_range(index, [&](const ScannedPacket& packet) {
+    add_ranges(index, [&](const ScannedPacket& packet) {
       return packet.is_erased && (border.boundary == &MergedEpoch::from) == (packet.timestamp < border.time);
     });
-    add_range(index, &ScannedPacket::is_withheld_tail);
+    add_ranges(index, &ScannedPacket::is_withheld_tail);
   }
 }
 

@@ -45,6 +45,7 @@ class CopySearch {
     WallTime timestamp;
     std::optional<std::pair<size_t, Sequence>> original;  // Of a duplicate, with its part index.
     bool is_erased = false;
+    bool is_aired_fill = false;     // Lying between erased packets is no reason to erase it.
     bool is_withheld_tail = false;  // It is erased by its timestamp, although the plan leaves it open.
   };
 
@@ -54,8 +55,8 @@ class CopySearch {
   bool has_covered_span() const;
   bool has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const;
   void mark_copies();
-  // Erases the packets from the first to the last one that meets `predicate`.
-  void add_range(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate);
+  // Erases the packets that meet `predicate`, and those between two of them.
+  void add_ranges(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate);
   void add_copies();
 
   ReplayFetcher fetcher_;

@@ -197,7 +197,7 @@ class ReplayModel {
     const uint64_t step = index - std::exchange(host.last_index, index);
     host.publisher.publish(id, age, input_fault_ == InputFault::kRtpLoss && step <= kMaxRtpStep ? step : 0);
     if (host.publisher.has_live_path) aired_.insert(id);
-    if (&host != replaced_host_ && age == 0s) tail_end_tick_ = std::min(tail_end_tick_, tick_);
+    if (&host != replaced_host_ && age == 0s) tail_end_tick_ = std::min(tail_end_tick_, tick_ + kBoundaryTicks);
   }
 
   void run_ticks(uint64_t count) {
@@ -357,7 +357,7 @@ class ReplayModel {
   uint64_t tick_ = kFirstTick;
   std::set<PayloadId> aired_;
   const Host* replaced_host_ = nullptr;       // At the last seamless cut.
-  uint64_t tail_end_tick_ = 0;                // When its successor had caught up.
+  uint64_t tail_end_tick_ = 0;                // When its successor had caught up, by any comparison of the clocks.
   std::map<PayloadId, WallTime> tail_times_;  // Its timestamps between the two.
   std::string history_;
 };
@@ -374,7 +374,8 @@ TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_model_seeds(60));
 // A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.
-INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320));
+// Packets that have aired before a deletion's times lie between two fills that it erases.
+INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320, 60690));
 
 }  // namespace
 }  // namespace feedrelay
