@@ -30,4 +30,10 @@ overlap that began with a null datagram. Such a file is later by at least the sp
 
 **Loops.** `LoopDetector` is replaced by the balance of retractions and anchors. A loop shorter than about 200 ms is not recognized as one, but it has no anchors either, so its joins are `estimated`.
 
+**Without an answer.** A successor used to start after a third of the delay, and repeated its lag if it was cut off just then. Nothing airs while no ingest answers, so it now waits
+for one delay, at most 3 s (`UnansweredProbesTest`). A longer wait would keep its input from the archives for over 5 s. After it, the join is `estimated` and may repeat payloads.
+
+**A rewound input** has the same payloads at the same times as a later copy, so no comparison can tell them apart. Airing it would repeat every later copy, and its content has aired
+and is saved. `HandoverTest.AnInputThatIsRewoundAirsItsRepeatedPart` is expected to fail.
+
 **Cost.** A publisher that starts within 30 s of its predecessor's last packet holds its first input for a tenth of the delay. Before, it waited for one round trip, and only within one delay.

@@ -27,7 +27,7 @@ bounds. Test: `TentativeEpochsTest.TheNextPublisherReportsTheInputThatAFullSpool
 **Still open.** A clock that is behind by under 10 s agrees with the nodes, so it stamps that much granted input before `--not-before`. Nodes refuse such
 timestamps, and the publisher discards the input. Two options were considered, and neither was built. A smaller tolerance lets nodes whose clocks are wrong by seconds,
 which is a normal fault, misdate a correct host. Stamping the input at the grant's start gives seconds of packets one slot.
-`TentativeEpochsTest.GrantedInputIsSavedIfTheClockIsSlightlyBehind` is expected to fail.
+`TentativeEpochsTest.InputThatOnlyTheNodesTakeForGrantedIsSaved` is expected to fail.
 
 **The signal.** A host that is behind and nodes that are ahead look the same, and saving the input would break the grant's period in the second case. So the input is counted, and raises
-`granted_input_discarded`. `InputThatOnlyTheNodesTakeForGrantedIsCountedWithAnAlarm` replaces the expected failure.
+`granted_input_discarded`. Test: `InputThatOnlyTheNodesTakeForGrantedIsCountedWithAnAlarm`.

@@ -23,4 +23,5 @@ The log cannot replace a packet, so a PAT whose keyframe flag is undecided goes 
 
 A publisher's first second: [bug-first-second-lost-at-sigkill.md](first-second-lost-at-sigkill.md).
 
-**Still open.** The input that waits for a due change of encoder, or for the later leg of a merge, is not written ahead. The lead is lost if the standby's spool is lost with it.
+**Still open.** The input that waits for a due change of encoder, or for the later leg of a merge, is not written ahead
+(`InputSwitcherTest.ReservesThePacketsThatWaitForASwitch` is expected to fail). The lead is lost if the standby's spool is lost with it.

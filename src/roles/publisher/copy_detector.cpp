@@ -7,6 +7,7 @@ namespace {
 
 // Input that waits for a probe result is spooled, but does not reach the archives.
 constexpr Duration kMaxProbeTimeout = 1s;
+constexpr Duration kMaxAnswerTimeout = 3s;
 
 }  // namespace
 
@@ -27,9 +28,11 @@ std::optional<DigestList> CopyDetector::list_probes(Instant now) const {
 void CopyDetector::review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions, Duration delay) {
   size_t empty_count = 0;
   uint64_t answered_end = 0;
+  is_awaiting_answer_ = probes_.get_size() > 0;
   for (const auto& session : sessions) {
     const std::optional<ProbeResult> result = session->get_probe_result();
     if (!result) continue;
+    is_awaiting_answer_ &= result->end_index <= probes_.get_first_index();
     empty_count += result->anchor_time ? 0 : 1;
     if (!result->anchor_time) continue;
     apply_result(*result, delay);
@@ -67,8 +70,11 @@ bool CopyDetector::is_other_input(Instant end_time, Duration delay) const {
 
 bool CopyDetector::is_pending(Instant now, Instant end_time, Duration delay) const {
   const bool is_undecidable = has_no_anchors_ || (anchor_time_ && max_lag_ == 0s);
+  // While no ingest answers, nothing airs, so the wait costs only the time until the input is saved.
+  const Duration timeout =
+      is_awaiting_answer_ ? std::min(delay, kMaxAnswerTimeout) : std::min(delay / 3, kMaxProbeTimeout);
   return !match_ && !is_undecidable && !is_other_input(end_time, delay) &&
-         now < first_input_time_.value_or(now) + std::min(delay / 3, kMaxProbeTimeout);
+         now < first_input_time_.value_or(now) + timeout;
 }
 
 void CopyDetector::describe_copy(BoundaryPayload& last) const {

@@ -23,7 +23,7 @@ class CopyDetector {
   void review_replies(const std::vector<std::unique_ptr<PublisherSession>>& sessions, Duration delay);
 
   // True while it is open whether the input is a copy of what the predecessor has aired until `end_time`, for at most a
-  // third of `delay`.
+  // third of `delay`, or all of it while no ingest answers.
   bool is_pending(Instant now, Instant end_time, Duration delay) const;
   // True if the input is known to repeat nothing that the predecessor has aired, unless it contains its last payloads.
   bool is_other_input(Instant end_time, Duration delay) const;
@@ -48,6 +48,7 @@ class CopyDetector {
   DigestLog probes_;  // Those without an answer. Input is skipped while they fill a request.
   absl::flat_hash_set<uint64_t> probed_hashes_;
 
+  bool is_awaiting_answer_ = false;     // No ingest has answered any of `probes_`.
   bool has_no_anchors_ = false;         // All ingests have said so.
   std::optional<Instant> anchor_time_;  // As in ProbeResult, the newest of all ingests.
   Duration max_lag_{};

@@ -1,4 +1,5 @@
 // Input that a spool holds before it is known whether it is to be saved.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "archive/save/spool.h"
@@ -130,6 +131,15 @@ TEST_F(TentativeEpochsTest, InputThatOnlyTheNodesTakeForGrantedIsCountedWithAnAl
   run_for(10ms);
   EXPECT_EQ(spool_->get_discarded_granted_count(), spooled_count + 30);
   EXPECT_NE(spool_->describe_discarded_input(now_), "");
+}
+
+// An open bug: the same input is discarded.
+TEST_F(TentativeEpochsTest, InputThatOnlyTheNodesTakeForGrantedIsSaved) {
+  start_spool(get_timestamp(123) + 5s);
+  add_tentative_packets(200);
+  start_spool(get_timestamp(123) + 5s);
+  confirm_clock(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spool_->count_unsaved_packets(), 77), "count_unsaved_packets");
 }
 
 TEST_F(TentativeEpochsTest, InputBeforeTheGrantByAllClocksRaisesNoAlarm) {

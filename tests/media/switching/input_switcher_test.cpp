@@ -216,6 +216,20 @@ TEST_F(InputSwitcherTest, AirsEveryReservedPacketThroughFailuresAndCommands) {
   EXPECT_GT(reservation_count_, aired_.size() / 2);
 }
 
+// An open bug: SIGKILL loses the packets that wait for a switch, because none of them is reserved.
+TEST_F(InputSwitcherTest, ReservesThePacketsThatWaitForASwitch) {
+  reserves_packets_ = true;
+  backup_phase_ = 200ms;
+  run_until(3100ms);
+  faults_[0] = Fault::kSilence;
+  run_until(3400ms);
+  const size_t kept_count = aired_.size() + reserved_payloads_.size();
+  run_until(5s);
+  const auto received_count = static_cast<size_t>(
+      std::ranges::count_if(aired_, [](const AiredPacket& packet) { return packet.arrival_time < 3400ms; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(kept_count, received_count), "kept_count");
+}
+
 TEST_F(InputSwitcherTest, PassesOnStuffingThatEndsBeforeTheTimeout) {
   run_until(3100ms);
   faults_[0] = Fault::kNullPackets;

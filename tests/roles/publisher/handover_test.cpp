@@ -1,4 +1,6 @@
 // Where one publisher's packets end and the next one's begin, if neither is a standby.
+#include <gtest/gtest-spi.h>
+
 #include "tests/roles/venue_fixture.h"
 
 namespace feedrelay {
@@ -377,21 +379,45 @@ TEST_F(RepeatedOverlapTest, AnOverlapOfOnlyPaddingCostsNoPayload) {
 }
 
 // Without an answer, the input has to air unchecked or miss its slots.
-TEST_F(HandoverTest, ASuccessorWhoseProbesGetNoAnswerReportsAnEstimatedJoin) {
-  spare_.encoder.latency_packets = 3s / kPacketInterval;
-  spare_.encoder.get_payload = [](uint64_t number) { return number >= 400 ? std::optional(number) : std::nullopt; };
-  encode_for(4500ms);
-  finish_publisher(main_);
-  start_publisher(spare_);
-  encode_for(495ms);
-  cut_off(kStandby);
-  encode_for(1200ms);
-  cut_links_.clear();
-  encode_for(3s);
-  network_.run_for(kDelay + 1s);
-  EXPECT_EQ(releases_.at(find_takeover()).payload, 400);
+class UnansweredProbesTest : public HandoverTest {
+ protected:
+  void cut_off_later_successor(Duration duration) {
+    spare_.encoder.latency_packets = 3s / kPacketInterval;
+    spare_.encoder.get_payload = [](uint64_t number) { return number >= 400 ? std::optional(number) : std::nullopt; };
+    encode_for(4500ms);
+    finish_publisher(main_);
+    start_publisher(spare_);
+    encode_for(495ms);
+    cut_off(kStandby);
+    encode_for(duration);
+    cut_links_.clear();
+    encode_for(3s);
+    network_.run_for(kDelay + 1s);
+  }
+};
+
+TEST_F(UnansweredProbesTest, TheSuccessorWaitsForTheAnswer) {
+  cut_off_later_successor(1200ms);
+  EXPECT_EQ(releases_.at(find_takeover()).payload, 900);
   EXPECT_EQ(gap_count_, 0);
+  EXPECT_EQ(get_join(), EpochJoin::kExact);
+}
+
+TEST_F(UnansweredProbesTest, AfterOneDelayTheJoinIsEstimated) {
+  cut_off_later_successor(3s);
   EXPECT_EQ(get_join(), EpochJoin::kEstimated);
+  // An open bug: the input has to be saved, and no later answer moves the start of its epoch.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_payloads_ascending()), "are_payloads_ascending");
+}
+
+// An open bug: the successor gets exactly what it would get of a copy that is 2 s later.
+TEST_F(HandoverTest, AnInputThatIsRewoundAirsItsRepeatedPart) {
+  encode_for(5s);
+  finish_publisher(main_);
+  spare_.encoder.get_payload = [](uint64_t number) { return number - 400; };
+  start_publisher(spare_);
+  encode_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(releases_.at(find_takeover()).payload, 600), "600");
 }
 
 TEST_F(HandoverTest, ARestartAfterAStopStartsANewStreamWithAKnownTail) {
