@@ -37,6 +37,7 @@ groups:
           count by (feed) (
             feedrelay_feed_flowing == 0
             unless on (feed) (feedrelay_feed_off_air == 1 or feedrelay_network_feed_off_air == 1)
+            unless on (instance, feed) feedrelay_delivery_feed_awaits_rights == 1
           )
         for: 15s
         labels: { severity: critical }
@@ -48,6 +49,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} subscriptions lack packets ({{ $labels.cause }}); feedrelay status names the holders"
+
+      # A listener that has never answered has no delivery record. The label is "CLIENT FEED ADDRESS".
+      - alert: FeedrelayListenerUnconnected
+        expr: >
+          count by (output, feed) (label_replace(feedrelay_srt_output_state, "feed", "$1", "output", ".* ([^ ]+) [^ ]+"))
+          unless on (output) feedrelay_srt_output_state{state="connected"}
+          unless on (feed) feedrelay_network_feed_off_air == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No edge is connected to the SRT listener {{ $labels.output }}; feedrelay status has the reason"
 
       # For subscribers that are scraped themselves. It also counts a gap that ends between two scrapes.
       - alert: FeedrelayGaps
@@ -107,12 +119,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no usable path from {{ $labels.upstream }}"
 
+      # Publishers tell the archives their lag, so they need not be scraped.
       - alert: FeedrelaySaveLag
-        expr: feedrelay_saving_lag_seconds > 5
+        expr: >
+          feedrelay_saving_lag_seconds > 5
+          or max by (feed) (feedrelay_archive_feed_save_lag_seconds and feedrelay_archive_feed_publisher_connected == 1) > 5
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "Publisher {{ $labels.instance }} has packets that are unsaved after {{ $value }} s"
+          summary: "The publisher {{ or $labels.instance $labels.feed }} has packets that are unsaved after {{ $value }} s"
+
+      - alert: FeedrelayNotSaved
+        expr: >
+          max by (feed) (feedrelay_archive_feed_publisher_connected) == 0
+          and on (feed) feedrelay_feed_flowing == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Feed {{ $labels.feed }} is on air, and its publisher reaches no archive"
 
       - alert: FeedrelayRegionNearlyFull
         expr: >

@@ -135,3 +135,51 @@ tests:
         exp_samples:
           - { labels: '{alertname="FeedrelayRegionUnknown"}', value: 1 }
           - { labels: '{alertname="FeedrelaySilentSubscriptions"}', value: 1 }
+
+  - name: a listener raises an alert unless one edge is connected or its feed is off air
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_srt_output_state{instance="e", output="tv a 192.0.2.1:9000", state="calling"}', values: 1x20 }
+      - { series: 'feedrelay_srt_output_state{instance="f", output="tv a 192.0.2.1:9000", state="standby"}', values: 1x20 }
+      - { series: 'feedrelay_srt_output_state{instance="e", output="tv b 192.0.2.1:9000", state="calling"}', values: 1x20 }
+      - { series: 'feedrelay_srt_output_state{instance="f", output="tv b 192.0.2.1:9000", state="connected"}', values: 1x20 }
+      - { series: 'feedrelay_srt_output_state{instance="e", output="tv c 192.0.2.1:9000", state="calling"}', values: 1x20 }
+      - { series: 'feedrelay_network_feed_off_air{feed="c"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="FeedrelayListenerUnconnected"}', value: 1 }]
+
+  - name: a save lag raises an alert without the metrics of the publisher
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_archive_feed_publisher_connected{instance="x", feed="a"}', values: 1x20 }
+      - { series: 'feedrelay_archive_feed_save_lag_seconds{instance="x", feed="a"}', values: 45x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="FeedrelaySaveLag"}', value: 1 }]
+
+  - name: a feed on air raises an alert if its publisher reaches no archive
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_archive_feed_publisher_connected{instance="x", feed="a"}', values: 0x20 }
+      - { series: 'feedrelay_archive_feed_publisher_connected{instance="x", feed="b"}', values: 0x20 }
+      - { series: 'feedrelay_archive_feed_publisher_connected{instance="y", feed="b"}', values: 1x20 }
+      - { series: 'feedrelay_archive_feed_publisher_connected{instance="x", feed="c"}', values: 0x20 }
+      - { series: 'feedrelay_feed_flowing{feed="a"}', values: 1x20 }
+      - { series: 'feedrelay_feed_flowing{feed="b"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="FeedrelayNotSaved"}', value: 1 }]
+
+  - name: a subscriber that waits for its rights raises no critical alert
+    interval: 15s
+    input_series:
+      - { series: 'feedrelay_feed_flowing{instance="s", feed="a"}', values: 0x20 }
+      - { series: 'feedrelay_delivery_feed_awaits_rights{instance="s", feed="a"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []

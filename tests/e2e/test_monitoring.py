@@ -9,6 +9,7 @@ import subprocess
 from contextlib import closing
 
 from local_network import FEEDRELAY, REPOSITORY, run_feedrelay, wait_until
+from srt_network import enable_srt, grant_urls, read_srt_status
 
 ALERTS_PATH = REPOSITORY / "packaging/alerts.yml"
 
@@ -37,8 +38,15 @@ def test_promtool_accepts_the_alert_rules_and_their_tests():
 
 
 def test_metrics_are_valid_and_include_all_that_the_alert_rules_use(network, live_feed):
+    enable_srt(network)
+    grant_urls(network, "radio")
+    with open(network.config_path, "a") as config:
+        config.write(f'\n[[outputs]]\nclient = "radio"\nfeed = "feed-0"\nurls = ["srt://{network.host}:7603"]\n')
     network.start_nodes()
     live_feed.start()
+    wait_until(
+        lambda: "calling" in json.dumps([read_srt_status(network, f"edge-{i}") for i in (1, 2)]), "an edge calls"
+    )
     metric_names = set()
     for name in network.processes:
         status, metrics = send_request(network, name, "/metrics")
