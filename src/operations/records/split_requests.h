@@ -15,10 +15,13 @@ class SplitSelector {
   SplitSelector() = default;
   SplitSelector(const Ledger& ledger, WallTime time);
 
-  // A gap is not split, because its packets are counted only at its end. The wait for a feed that is off air is no gap.
+  // A gap is not split, because its packets are counted only at its end. A wait for rights, or for a feed that is off
+  // air, is no gap.
   bool needs_split(const Record& record) const {
     return record.start < time_ && record.status == RecordStatus::kOpen && !record.is_event() &&
-           (record.state == DeliveryState::kDelivering || off_air_feeds_.contains(record.subject));
+           (record.state == DeliveryState::kDelivering ||
+            (record.state == DeliveryState::kStarting && !record.reason.empty()) ||
+            off_air_feeds_.contains(record.subject));
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "roles/subscriber/delivery_reporter.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "control/admission/protocol/admission_policy.h"
@@ -31,6 +32,12 @@ constexpr std::string_view kReceiverSaturatedReason = "receiver_saturated";
 // The states in which the subscriber lacks packets without knowing that any were published.
 bool is_reception_fault(DeliveryState state) {
   return state == DeliveryState::kNetwork || state == DeliveryState::kLastMile || state == DeliveryState::kHost;
+}
+
+// No packet is owed during a suspension for one of these reasons.
+bool is_lack_of_rights(std::string_view reason) {
+  return std::ranges::any_of(std::array{Denial::kForbidden, Denial::kGrantNotStarted, Denial::kSubscriptionLimit},
+                             [&](Denial denial) { return reason == get_reason_name(denial); });
 }
 
 }  // namespace
@@ -85,6 +92,7 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   for (const OutputFault& fault : listener_.take_output_faults()) add_output_fault(fault);
   if (release_time_ == kLongAgo) detect_first_packet(now);
   update_state(now);
+  poll_time_ = now;
   if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
   report_time_ = now;
   has_news_ = false;
@@ -211,6 +219,16 @@ void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   listener_.on_gap(now, epoch, range);
 }
 
+// Gaps precede this call. Without one, an exact join proves that the wait was for the successor's packets. The last
+// ones of its parent may have been published, and were then replaced.
+void DeliveryReporter::on_epoch_join(JoinFlags flags) {
+  if (flags.get_join() == EpochJoin::kExact && current_.state == DeliveryState::kNetwork && current_.gap_packets == 0 &&
+      current_.reason.empty() && current_.index > first_release_index_ && !has_epoch_changed_) {
+    current_.state = DeliveryState::kVenue;
+  }
+  listener_.on_epoch_join(flags);
+}
+
 // The packets that were missed at the end of one epoch say nothing about the time after it.
 void DeliveryReporter::on_epoch_changed(Instant now, EpochId epoch) {
   has_epoch_changed_ = true;
@@ -266,8 +284,9 @@ DeliveryReporter::Cause DeliveryReporter::find_cause(Instant now) const {
   if (suspension_reason_) {
     const std::string& reason = *suspension_reason_;
     // The holder has started another subscription during an outage, whose cause therefore lasts.
-    if (reason == get_reason_name(Denial::kSubscriptionLimit))
-      return {is_reception_fault(current_.state) ? current_.state : DeliveryState::kHost, reason};
+    if (reason == get_reason_name(Denial::kSubscriptionLimit) && is_reception_fault(current_.state))
+      return {current_.state, reason};
+    if (is_lack_of_rights(reason)) return {DeliveryState::kStarting, reason};
     if (reason != kReceiverSaturatedReason) return {DeliveryState::kNetwork, reason};
     return {has_stalled ? DeliveryState::kHost : DeliveryState::kLastMile, reason};
   }
@@ -371,7 +390,8 @@ void DeliveryReporter::update_state(Instant now) {
     }
     return;
   } else if (is_starting && is_reception_fault(current_.state) && !first_packet_ && is_feed_complete(now)) {
-    start_span(now, DeliveryState::kKeyframeWait);
+    // The packets since the last poll are not known to have been lacking. The wait takes its cause from the gap's end.
+    start_span(poll_time_, DeliveryState::kKeyframeWait);
   }
   add_pending_releases();
   // A gap keeps the edge at which it began, until none of its packets were due from there. It may be a wait for a feed
@@ -412,7 +432,7 @@ void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count
   }
   add_pending_releases();
   current_.has_two_failed_edges |= current_.state == DeliveryState::kLastMile && has_two_failed_edges_;
-  current_.gap_packets += packet_count;
+  if (current_.state != DeliveryState::kStarting) current_.gap_packets += packet_count;
 }
 
 void DeliveryReporter::start_span(Instant time, DeliveryState state) {

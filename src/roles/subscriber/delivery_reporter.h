@@ -90,7 +90,7 @@ class DeliveryReporter final : public SuspensionListener {
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
   void on_late_packet(Duration lateness) override;
-  void on_epoch_join(JoinFlags flags) override { listener_.on_epoch_join(flags); }
+  void on_epoch_join(JoinFlags flags) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;
   void on_signal_changed(Instant now, bool has_signal) override;
   void on_source_changed(Instant now, bool is_silent) override;
@@ -160,6 +160,7 @@ class DeliveryReporter final : public SuspensionListener {
 
   Instant acceptance_time_ = kNever;
   Instant event_time_ = kLongAgo;  // The latest `now`.
+  Instant poll_time_ = kLongAgo;   // Of the last completed poll.
   Instant end_time_ = kNever;      // Set if the grant has ended before the subscription.
   DeliverySpan current_;
   std::vector<DeliverySpan> closed_;  // Unacknowledged.

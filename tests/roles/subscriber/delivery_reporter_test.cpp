@@ -178,10 +178,55 @@ TEST_F(DeliveryReporterTest, CountsAPacketThatTheOutputDropsAsAGapOnly) {
   EXPECT_EQ(spans_[2].gap_packets, 3);
 }
 
-TEST_F(DeliveryReporterTest, DoesNotBlameTheNetworkForTheSubscriptionLimit) {
-  reporter_.on_suspended(now_, "subscription_limit");
-  run_for(10s, false);
-  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kHost));
+TEST_F(DeliveryReporterTest, ASuspensionForALackOfRightsIsNoGap) {
+  for (const char* reason : {"subscription_limit", "forbidden"}) {
+    reporter_.on_suspended(now_, reason);
+    run_for(10s, false);
+    reporter_.on_gap(now_, kEpoch, {10, 110});
+    reporter_.on_resumed(now_);
+    run_for(2s);
+  }
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kStarting, kDelivering, kStarting, kDelivering));
+  EXPECT_EQ(spans_[2].reason, "subscription_limit");
+  EXPECT_EQ(spans_[2].gap_packets + spans_[4].gap_packets, 0);
+}
+
+TEST_F(DeliveryReporterTest, TheWaitForAnExactJoinIsTheVenuesUnlessPacketsWereMissed) {
+  for (const uint64_t missed_count : {0, 5}) {
+    reporter_.on_signal_changed(now_, false);
+    run_for(3s, false);
+    if (missed_count > 0) reporter_.on_gap(now_, kEpoch, {10, 10 + missed_count});
+    reporter_.on_epoch_join({EpochJoin::kExact, false});
+    reporter_.on_epoch_changed(now_, EpochId{8 + missed_count});
+    reporter_.on_signal_changed(now_, true);
+    run_for(2s);
+  }
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kVenue, kDelivering, kNetwork, kDelivering));
+}
+
+TEST_F(DeliveryReporterTest, TheWaitForAKeyframeIncludesTheFirstPacketAfterAPause) {
+  DeliveryReporter joiner(feed_, 1, *this);
+  const Instant acceptance_time = now_;
+  for (; now_ < acceptance_time + 3s; now_ += 100ms) {
+    joiner.note_link(now_, *this, true);
+    joiner.poll(now_);
+  }
+  const Duration timestamp = now_.time_since_epoch();
+  merge_test_heartbeat(feed_, kEpoch, timestamp + 2500ms, 200);
+  for (Sequence sequence = 100; sequence < 200; ++sequence) {
+    const Duration packet_timestamp = timestamp + (sequence - 100) * 20ms;
+    feed_.insert(Instant{packet_timestamp}, *make_test_packet(kEpoch, sequence, packet_timestamp));
+  }
+  now_ += 2400ms;
+  joiner.note_link(now_, *this, true);
+  joiner.poll(now_);
+  now_ += 250ms;
+  joiner.note_link(now_, *this, true);
+  joiner.poll(now_);
+  const std::vector<DeliverySpan> spans = decode_message<DeliveryReport>(joiner.finish().value()).value().spans;
+  ASSERT_EQ(spans.size(), 3);
+  EXPECT_EQ(spans[2].state, kKeyframeWait);
+  EXPECT_LE(spans[1].end_anchor.value().timestamp, WallTime{timestamp});
 }
 
 TEST_F(DeliveryReporterTest, ALostSignalJustAfterAnotherGapBeginsAtTheLastRelease) {
