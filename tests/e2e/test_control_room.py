@@ -102,7 +102,7 @@ def test_a_dead_encoder_is_the_venues_fault_and_off_air_is_nobodys(browser, netw
     wait_until(lambda: read_texts(browser, "#summary")[0].endswith("2 starting or off air"), "the feed has ended")
     wait_for_state(browser, "Off air")
     text = run_feedrelay("status", "--config", network.config_path).stdout
-    assert re.search(r"notice: feed-0: off air, no publisher heard since .*: 2\n +affecting 007 holder\n", text)
+    assert re.search(r"notice: feed-0: off air, publisher last heard at .*: 2\n +affecting 007 holder\n", text)
     assert read_texts(browser, "#problems .notice .clients a") == ["007", "holder"]
     for name in network.get_nodes():
         wait_until(lambda: network.fetch_admin_page(name, "/health"), f"{name} is healthy")

@@ -189,7 +189,7 @@ def test_the_headline_names_a_feed_that_is_off_air_while_subscriptions_wait(brow
     view["feeds"][3].update(state="off_air", waiting_subscriptions=2, publisher_heard_at="2027-06-11T18:00:00.000Z")
     show_view(browser, network, view)
     assert read_texts(browser, "#headline") == ["feed-3 is off air"]
-    assert "no publisher since 18:00:00" in read_texts(browser, ".feed")[3]
+    assert "publisher heard at 18:00:00" in read_texts(browser, ".feed")[3]
 
 
 def test_the_list_of_gaps_has_pages(browser, network):
@@ -258,9 +258,13 @@ def test_a_refused_holder_is_found_by_a_part_of_its_name_in_another_case(browser
     assert "client=Sports-TV&" in browser.current_url
     browser.get(browser.current_url.replace("Sports-TV", "o"))
     wait_until(lambda: read_texts(browser, "#matches a") == ["holder", "Sports-TV"], "both names are offered")
+    assert read_texts(browser, "#delivery p, #gaps h3") == []
     network.stop_process("second")
     browser.find_element(By.LINK_TEXT, "Sports-TV").click()
     wait_until(lambda: not read_rows(browser, "#requests") and read_rows(browser, "#delivery"), "the request has ended")
+    Subscription(network, "newcomer").start_subscriber().wait_for_packets(1)
+    browser.get(browser.current_url.replace("Sports-TV", "newc"))
+    wait_until(lambda: "client=newcomer&" in browser.current_url, "a holder that is newer than the lookup is found")
 
 
 def test_shows_markup_as_text(browser, network):

@@ -98,8 +98,9 @@ class Assessment {
       problems_.push_back(
           {{"severity", "notice"},
            {"subject", feed.at("name")},
-           {"detail", fmt::format("off air, no publisher heard {}; waiting subscriptions: {}",
-                                  heard_time.is_null() ? "in the last day" : "since " + heard_time.get<std::string>(),
+           {"detail", fmt::format("off air, {}; waiting subscriptions: {}",
+                                  heard_time.is_null() ? "no publisher heard in the last day"
+                                                       : "publisher last heard at " + heard_time.get<std::string>(),
                                   feed.at("waiting_subscriptions").get<uint64_t>())},
            {"clients", clients->second}});
     }

@@ -130,8 +130,9 @@ void merge_path_measurements(NodeSample& total, const NodeSample& worker) {
   }
 }
 
-// The input shards of a relay each have a link to the same peer. The result has the worst state of each path.
-std::vector<LinkStatus> merge_links(const std::vector<LinkStatus>& links) {
+// The input shards of a relay each have a link to the same peer. The result has the worst state of each path. The
+// links of one name at an ingest are from separate publishers instead, whose failures the records of their feeds show.
+std::vector<LinkStatus> merge_links(const std::vector<LinkStatus>& links, bool has_publishers) {
   std::vector<LinkStatus> merged;
   std::map<std::pair<std::string_view, bool>, size_t> indexes;
   for (const LinkStatus& link : links) {
@@ -141,7 +142,8 @@ std::vector<LinkStatus> merge_links(const std::vector<LinkStatus>& links) {
       continue;
     }
     LinkStatus& total = merged[entry->second];
-    total.is_healthy &= link.is_healthy;
+    total.is_healthy =
+        has_publishers && link.is_upstream ? total.is_healthy || link.is_healthy : total.is_healthy && link.is_healthy;
     total.feed_count += link.feed_count;
     for (size_t index = 0; index < total.paths.size(); ++index) {
       PathStatus& path = total.paths[index];
@@ -226,7 +228,7 @@ NodeSample NodeMonitor::get_sample() const {
     if (!has_feed_per_worker_) merge_path_measurements(total, *sample);
   }
   if (!has_feed_per_worker_) {
-    total.status.links = merge_links(total.status.links);
+    total.status.links = merge_links(total.status.links, !total.status.publishers.empty());
     std::ranges::sort(total.status.feeds, {}, &FeedStatus::name);
   }
   const std::lock_guard lock(off_air_mutex_);

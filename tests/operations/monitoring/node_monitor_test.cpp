@@ -97,5 +97,11 @@ TEST_F(NodeMonitorTest, ShowsTheFeedsOfAllShardsAndTheWorstStateOfTheirLinks) {
               ElementsAre("no upstream link is healthy", "feed final has no signal"));
 }
 
+TEST_F(NodeMonitorTest, AnIngestIsHealthyWhileAnotherPublisherOfTheVenueSends) {
+  status_.publishers = {{"match", PublisherState::kSending}};
+  status_.links = {{.peer = "venue", .is_upstream = true, .is_healthy = true}, {.peer = "venue", .is_upstream = true}};
+  EXPECT_THAT(take_samples(1), IsEmpty());
+}
+
 }  // namespace
 }  // namespace feedrelay

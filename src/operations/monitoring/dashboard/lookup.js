@@ -136,7 +136,7 @@ function findMatches(text, names) {
   return (equalNames.length ? equalNames : matches).sort(widgets.compareNames);
 }
 
-// Replaces a name that has one match, and lists several. Returns false if it has changed the query.
+// Replaces a name that has one match, and lists several. Returns false if no report is to be shown.
 function resolveNames(query) {
   const choices = [];
   for (const key of ["client", "feed"]) {
@@ -153,7 +153,8 @@ function resolveNames(query) {
     );
   }
   render("matches", choices);
-  return true;
+  if (choices.length) for (const id of ["delivery", "gaps", "events"]) render(id);
+  return choices.length === 0;
 }
 
 // The period is by the gateway's clock, which the browser's may differ from.
@@ -170,8 +171,11 @@ async function refreshReport() {
   const requestNumber = ++requestCount;
   const query = readQuery();
   const isFiltered = Boolean(query.client || query.feed);
-  if (isFiltered && recordedClients.period !== query.period) await fetchReport({ ...query, client: "", feed: "" });
   const report = await fetchReport(query, { gap_offset: gapPager.offset, event_offset: eventPager.offset });
+  // The text may be a part of a name that is newer than the list.
+  const isUnmatched = query.client && report?.clients.length === 0 && !recordedClients.names.includes(query.client);
+  if (isFiltered && (isUnmatched || recordedClients.period !== query.period))
+    await fetchReport({ ...query, client: "", feed: "" });
   if (requestNumber !== requestCount) return;
   // A name that has records needs no correction, although the list of names may be older.
   if (query.client && report?.clients.length && !recordedClients.names.includes(query.client))

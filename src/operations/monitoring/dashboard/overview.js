@@ -10,7 +10,7 @@ const hasLowMargin = (feed, view) => feed.margin_seconds != null && feed.margin_
 const hasHighSaveLag = (feed) => feed.save_lag_seconds > MAX_SAVE_LAG_SECONDS;
 const describeFeedState = (feed) => (feed.state === "idle" ? "live, idle" : widgets.formatState(feed.state));
 const describeLastPublisher = ({ publisher_heard_at: time }) =>
-  time ? `no publisher since ${widgets.formatTime(time)}` : "no publisher heard";
+  time ? `publisher heard at ${widgets.formatTime(time)}` : "no publisher heard";
 
 function getFeedTone(feed, view) {
   if (feed.affected_subscriptions > 0) return "bad";
