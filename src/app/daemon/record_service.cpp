@@ -327,6 +327,7 @@ void RecordService::write_changes(const NetworkConfig& config, FileCopier& copie
   if (interruption_start) resume_time_ = now;
   if (written && coverage_tracker_.is_downtime_covered(config, resume_time_, kMinCopiedOutage))
     copier.note_downtime_covered();
+  keeper_.set_write_failure(!written);
   disk_problem_ = written ? "" : "delivery records are not saved: " + written.error().message;
 }
 

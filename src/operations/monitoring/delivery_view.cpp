@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "operations/records/record_messages.h"
+
 namespace feedrelay {
 namespace {
 
@@ -105,6 +107,11 @@ DeliveryView create_delivery_view(const NetworkConfig& config, const Ledger& led
       counts->declared_rate += feed->second.bitrate;
       counts->affected += is_gap(finding->outcome) && !is_unknown ? 1 : 0;
     }
+  }
+  // Other regions get the contacts with a sending publisher once a minute, and its loss at once.
+  for (const auto& [feed, air_time] : view.air_times) {
+    if (is_current && !view.feed_events.contains(feed) && !view.unknown_feeds.contains(feed))
+      view.publisher_times[feed] = std::max(view.publisher_times[feed], now - 2 * kNodeTimeout);
   }
   for (auto& [key, outage] : outages) {
     std::tie(outage.cause, outage.subject) = key;

@@ -11,7 +11,9 @@
 
 namespace feedrelay {
 
-// The latest activity in `ledger` of a region whose leader reaches an archive.
+// The subject of the EventKind::kPathDown that lasts while `archive` cannot write its record files.
+std::string get_record_storage_name(const std::string& archive);
+// The latest activity in `ledger` of a region whose leader reaches an archive that can write.
 WallTime find_archive_contact_time(const Ledger& ledger, const NetworkConfig& config);
 
 class ArchiveContact {

@@ -177,8 +177,12 @@ WallTime EventIndex::find_open_end(const Record& record) const {
   const auto get_end = [&](const std::map<std::string, WallTime>& ends) {
     return ends.contains(record.region) ? ends.at(record.region) : WallTime{};
   };
-  if (get_end(activity_ends_) > record.get_end() + kMaxOpenAge) return record.get_end();
-  const WallTime end = std::max(record.get_end(), get_end(unreachable_ends_));
+  // Its leader would have closed it, so it has lasted beyond its checkpoint for as long as that was recording.
+  const WallTime checkpoint_time = record.get_end() + kMaxCheckpointInterval;
+  const WallTime known_end =
+      std::min(checkpoint_time, find_recording_end(record.region, record.get_end(), checkpoint_time));
+  if (get_end(activity_ends_) > record.get_end() + kMaxOpenAge) return known_end;
+  const WallTime end = std::max(known_end, get_end(unreachable_ends_));
   return last_activity_time_ > end + kMaxOpenAge ? end : kOngoing;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/config/edge_activation.h"
+#include "operations/records/archive_contact.h"
 
 namespace feedrelay {
 namespace {
@@ -145,11 +146,6 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
     if (condition.backlog_time) conditions[{EventKind::kUplinkImpaired, feed}] = *condition.backlog_time;
     if (condition.standby_loss_time) conditions[{EventKind::kStandbyLost, feed}] = *condition.standby_loss_time;
   }
-  // Another node may hold a later version. This one is no longer than that, and so cannot replace it.
-  for (Record& record : inherited_events) {
-    record.status = RecordStatus::kFinal;
-    ledger_.merge(record);
-  }
   const std::set<uint64_t> own_ids = std::exchange(own_ids_, {});
   // A gateway that has just started, or begun to ask other regions, cannot tell yet that an event has ended.
   const auto is_unconfirmed = [&](const Record& record) {
@@ -162,10 +158,24 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
     return record.event == EventKind::kRegionUnreachable && time.now - leadership_time_ <= kNodeTimeout &&
            !(region_times_.contains(record.subject) && region_times_.at(record.subject) > leadership_time_);
   };
+  // A feed's failure covers a time without gateways only if it is known to have outlasted that.
+  const auto spans_outage = [&](const Record& record) {
+    return record.is_feed_event() && record.event != EventKind::kOffAir && follows_gateway_outage(time, config);
+  };
+  // Another node may hold a later version. This one is no longer than that, and so cannot replace it.
+  for (Record& record : inherited_events) {
+    if (spans_outage(record) && is_unconfirmed(record)) continue;
+    record.status = RecordStatus::kFinal;
+    ledger_.merge(record);
+  }
   for (const auto& [key, record] : open_events) {
     const bool has_ended = conditions.erase(key) == 0 && !is_unconfirmed(record);
     if (own_ids.contains(record.series.id)) {
       continue_event(time, record, has_ended);
+    } else if (spans_outage(record) && is_unconfirmed(record)) {
+      continue;
+    } else if (spans_outage(record) && has_ended) {
+      end_event_at_outage(time.wall_time, record);
     } else if (record.event == EventKind::kOffAir) {
       // The feed's recorder dates its end.
       if (!has_ended) start_event(time, key, record.get_end(), false);
@@ -277,6 +287,25 @@ void EventRecorder::add_unobserved_conditions(const ClockReading& time, Conditio
   });
 }
 
+// True if no gateway of this region has been listening since the end of the previous leader's activity.
+bool EventRecorder::follows_gateway_outage(const ClockReading& time, const NetworkConfig& config) const {
+  const auto has_listened = [&](const NodeConfig& node) {
+    if (node.role != Role::kGateway || node.region != region_) return false;
+    const Instant start = node.name == name_ ? listen_time_ : get_run_start_time(time.now, node.name);
+    return start != kNever && time.to_wall_time(start) <= unobserved_start_ + kRegionCheckpointInterval;
+  };
+  return unobserved_start_ > WallTime{} && std::ranges::none_of(config.nodes, has_listened);
+}
+
+// `record` is the previous leader's, whose end is that of a checkpoint.
+void EventRecorder::end_event_at_outage(WallTime now, const Record& record) {
+  Record remainder = writer_.create_event(record.event, record.subject, record.get_end());
+  // The end of an open activity is that of its last checkpoint.
+  const WallTime end =
+      std::min({unobserved_start_ + kRegionCheckpointInterval, record.get_end() + kMaxInheritanceAge, now});
+  if (end > remainder.start) writer_.extend_event(remainder, end, true);
+}
+
 void EventRecorder::record_activity(const ClockReading& time, const NetworkConfig& config) {
   if (activity_record_ && activity_record_->silence != config.delay) {
     writer_.extend_event(*activity_record_, time.wall_time, true);
@@ -338,6 +367,8 @@ void EventRecorder::find_node_conditions(const ClockReading& time, const Network
     } else if (now - heard_time > kOverdueTime + (heard_time > first_time ? pause : 0s)) {
       send_(node.name, encode_message(HeartbeatRequest{}));
     }
+    if (nodes_[node.name].has_write_failure && now - heard_time <= timeout)
+      conditions[{EventKind::kPathDown, get_record_storage_name(node.name)}] = time.wall_time;
     const Instant direct_time = std::max({nodes_[node.name].direct_heard_time, listen_time_, config_time});
     // Nobody asks for a heartbeat that another gateway has passed on, so a dormant edge may lose two in a row.
     const Duration direct_timeout =

@@ -31,6 +31,9 @@ class EventRecorder {
   // Another gateway has received `heartbeat` from `edge`.
   void receive_relayed_heartbeat(Instant now, const NodeConfig& edge, Heartbeat heartbeat);
   void receive_inputs(Instant now, const FeedInputs& inputs);
+  void set_write_failure(const std::string& archive, bool has_failed) {
+    nodes_[archive].has_write_failure = has_failed;
+  }
   // A gateway of `region` has answered.
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
   // This node could not have received heartbeats until now.
@@ -63,6 +66,7 @@ class EventRecorder {
     Instant direct_heard_time = kLongAgo;
     Instant run_start_time = kNever;
     std::optional<Instant> interruption_start;  // Of a restart that no review has seen yet.
+    bool has_write_failure = false;             // Archives only.
   };
   using EventKey = std::pair<EventKind, std::string>;
   using Conditions = std::map<EventKey, WallTime>;  // With their start.
@@ -75,6 +79,8 @@ class EventRecorder {
   void record_edge_interruptions(const ClockReading& time, const NetworkConfig& config);
   void find_node_conditions(const ClockReading& time, const NetworkConfig& config, Conditions& conditions);
   void find_impaired_edges(const ClockReading& time, Conditions& conditions);
+  bool follows_gateway_outage(const ClockReading& time, const NetworkConfig& config) const;
+  void end_event_at_outage(WallTime now, const Record& record);
   void record_activity(const ClockReading& time, const NetworkConfig& config);
   void add_unobserved_conditions(const ClockReading& time, Conditions& conditions);
   void start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended);

@@ -34,10 +34,10 @@ void EventWriter::extend_event(Record& record, WallTime end, bool has_ended, Dur
     ledger_.publish(record.get_key());
 }
 
-void EventWriter::write_version(const Record& record) {
+void EventWriter::write_version(const Record& record, Duration checkpoint_interval) {
   const Record* held = ledger_.find_record(record.get_key());
   if (held != nullptr && held->reason == record.reason && record.status == RecordStatus::kOpen &&
-      held->duration / kMaxCheckpointInterval == record.duration / kMaxCheckpointInterval) {
+      held->duration / checkpoint_interval == record.duration / checkpoint_interval) {
     ledger_.update(record);
   } else {
     ledger_.merge(record);

@@ -21,7 +21,7 @@ class EventWriter {
                     Duration checkpoint_interval = kMaxCheckpointInterval);
   // For a record whose key other gateways derive too. A version that has only grown longer is published once per
   // kMaxCheckpointInterval.
-  void write_version(const Record& record);
+  void write_version(const Record& record, Duration checkpoint_interval = kMaxCheckpointInterval);
 
  private:
   Ledger& ledger_;

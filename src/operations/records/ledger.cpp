@@ -17,7 +17,7 @@ bool Ledger::merge(const Record& record, uint64_t source) {
     index_.emplace(key, &entry);
     ++counts_by_client_[record.series.client];
   }
-  *entry.record = record;
+  replace_record(entry, record);
   add_change(entry, source);
   const auto next = std::next(position);
   if (next != entries_.end() && next->first.first == record.series) return true;
@@ -30,11 +30,11 @@ bool Ledger::merge(const Record& record, uint64_t source) {
 }
 
 void Ledger::update(const Record& record) {
-  const Entry* entry = find_entry(record.get_key());
+  Entry* entry = find_entry(record.get_key());
   if (entry == nullptr || entry->record->status != record.status) {
     merge(record);
   } else if (record.is_valid() && record.supersedes(*entry->record)) {
-    *entry->record = record;
+    replace_record(*entry, record);
   }
 }
 
@@ -49,7 +49,14 @@ void Ledger::add_change(Entry& entry, uint64_t source) {
   changes_.emplace_hint(changes_.end(), entry.change, &entry);
 }
 
+void Ledger::replace_record(Entry& entry, const Record& record) {
+  digests_.toggle_record(*entry.record);
+  digests_.toggle_record(record);
+  *entry.record = record;
+}
+
 void Ledger::erase_entry(const Entry& entry) {
+  digests_.toggle_record(*entry.record);
   const RecordKey key = entry.record->get_key();
   const auto current = current_.find(key.first);
   if (current != current_.end() && current->second == entry.record.get()) current_.erase(current);

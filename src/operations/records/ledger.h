@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "operations/records/record.h"
+#include "operations/records/record_digests.h"
 
 namespace feedrelay {
 
@@ -42,6 +43,7 @@ class Ledger {
   // The events that are open, or ended after `time`.
   std::vector<Record> select_events(WallTime time) const;
 
+  const RecordDigests& get_digests() const { return digests_; }
   uint64_t get_last_change() const { return last_change_; }
   // Visits the records whose last change is after `change` and not from `excluded_source`, until `visit` returns false.
   void visit_changes(uint64_t change, uint64_t excluded_source,
@@ -56,6 +58,7 @@ class Ledger {
 
   Entry* find_entry(const RecordKey& key) const;
   void add_change(Entry& entry, uint64_t source);
+  void replace_record(Entry& entry, const Record& record);
   void erase_entry(const Entry& entry);
 
   std::map<RecordKey, Entry> entries_;
@@ -64,6 +67,7 @@ class Ledger {
   std::map<uint64_t, Entry*> changes_;
   std::map<SeriesKey, const Record*> current_;
   std::map<std::string, size_t> counts_by_client_;
+  RecordDigests digests_;
   uint64_t last_change_ = 0;
 };
 

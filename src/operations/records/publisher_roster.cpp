@@ -7,6 +7,8 @@ namespace {
 
 // An end prevails over another ingest's account of the request before it, which may have taken longer to arrive.
 constexpr Duration kEndLead = 250ms;
+// Without input, this record is the only sign of a publisher in other regions.
+constexpr Duration kIdleCheckpointInterval = 5s;
 constexpr std::string_view kInputReason = "has_input";
 
 uint64_t get_series_id(const std::string& feed, uint64_t publisher_id) {
@@ -35,7 +37,7 @@ void PublisherRoster::write_record(const std::string& feed, uint64_t series_id, 
   record.status = publisher.has_ended ? RecordStatus::kAbandoned : RecordStatus::kOpen;
   record.duration = publisher.heard_time - record.start;
   if (publisher.has_input) record.reason = kInputReason;
-  writer_.write_version(record);
+  writer_.write_version(record, publisher.has_input ? kMaxCheckpointInterval : kIdleCheckpointInterval);
   note_record(record);
 }
 

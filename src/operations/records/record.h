@@ -6,6 +6,7 @@
 #include <string>
 #include <tuple>
 
+#include "core/base/random.h"
 #include "core/security/identity.h"
 #include "roles/protocol/delivery_messages.h"
 
@@ -41,8 +42,10 @@ enum class EventKind : uint8_t {
   kOnAir,         // From a publisher's first packet to its last.
   kFeedEnded,     // The moment at which a publisher declared its feed off air.
   kRegionActive,  // The region's leader was recording. `silence` is the network's delay.
-  kPathDown,      // No evidence. One path is down while another between the same ends, or to another gateway, works.
-  kRecordsLost,   // No evidence. A gateway has evicted records of this region and time before an archive had them.
+  // No evidence. One path is down while another between the same ends, or to another gateway, works. Or an archive
+  // cannot write its record files.
+  kPathDown,
+  kRecordsLost,  // No evidence. A gateway has evicted records of this region and time before an archive had them.
   // Of a feed, and no evidence.
   kUplinkImpaired,  // Its publisher sends, and the ingests lack packets at their slots.
   kStandbyLost,     // It is off air, unless another publisher that no node hears has input.
@@ -149,6 +152,20 @@ struct Record {
   }
   // A total order on the versions of one key that needs no clock, so that all nodes keep the same version.
   bool supersedes(const Record& other) const { return get_version() > other.get_version(); }
+  // Of the key and the version. Nodes of different releases compare these.
+  uint64_t hash_version() const {
+    uint64_t hash = mix_bits(hash_text(series.client) + series.id);
+    const auto add_field = [&hash]<class Field>(const Field& field) {
+      if constexpr (std::is_same_v<Field, Duration>) {
+        hash = mix_bits(hash + static_cast<uint64_t>(field.count()));
+      } else {
+        hash = mix_bits(hash + static_cast<uint64_t>(field));
+      }
+    };
+    add_field(index);
+    std::apply([&](const auto&... fields) { (add_field(fields), ...); }, get_version());
+    return hash;
+  }
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {

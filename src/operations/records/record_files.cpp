@@ -73,7 +73,13 @@ bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count) {
 Result<> RecordFiles::append_records(std::span<const Record> records) {
   std::map<std::string, std::vector<Record>> days;
   for (const auto& [name, ledger] : std::exchange(unwritten_records_, {})) days[name] = ledger.select_records({});
-  for (const Record& record : records) days[format_record_file_name(record.start)].push_back(record);
+  for (const Record& record : records) {
+    const std::string first_name = format_record_file_name(record.start);
+    days[first_name].push_back(record);
+    // A day's totals must not depend on earlier files, which an operator may delete.
+    const std::string last_name = format_record_file_name(std::max(record.start, record.get_end() - 1ns));
+    if (last_name != first_name) days[last_name].push_back(record);
+  }
   Result<> result;
   for (const auto& [name, day] : days) {
     Result<> written = create_activity_file(name);

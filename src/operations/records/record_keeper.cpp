@@ -27,6 +27,15 @@ constexpr size_t kMinLargeRegionLinkCount = 64;
 constexpr size_t kMaxRelayedBytes = kMaxMessageBytes - 3;
 constexpr size_t kMaxInputBytes = kMaxRelayedBytes - kMaxNameBytes - 16;
 
+// True if an edge has links from gateways, and all their paths are down.
+bool hears_no_gateway(std::span<const LinkStatus> links) {
+  const auto is_working = [](const LinkStatus& link) {
+    const auto is_up = [](const PathStatus& path) { return path.state != PathState::kDown; };
+    return link.is_upstream && (link.is_healthy || std::ranges::any_of(link.paths, is_up));
+  };
+  return std::ranges::any_of(links, &LinkStatus::is_upstream) && std::ranges::none_of(links, is_working);
+}
+
 }  // namespace
 
 RecordKeeper::RecordKeeper(const std::string& node_name, std::shared_ptr<const NetworkConfig> config, uint64_t seed,
@@ -101,10 +110,12 @@ void RecordKeeper::receive_message(const ClockReading& time, const std::string& 
     if (const auto request = decode_message<ChangeRequest>(message)) {
       checkpoints_.request_checkpoint(request->checkpoint_time, time.wall_time);
       splits_.request_split(request->split_time, time.wall_time);
+      if (sender.role == Role::kArchive) events_.set_write_failure(peer, request->has_write_failure);
     }
-  } else if (const auto batch = decode_message<ReportBatch>(message); batch && sender.role == Role::kEdge) {
+  } else if (const auto batch = decode_message<ReportBatch>(message);
+             batch && (sender.role == Role::kEdge || peer == self_.name)) {
     // The leader then depends on this gateway for the edge's reports.
-    const bool publishes_all = has_event(EventKind::kNodeUnreachable, peer) ||
+    const bool publishes_all = peer == self_.name || has_event(EventKind::kNodeUnreachable, peer) ||
                                has_event(EventKind::kPathDown, get_link_name(peer, find_leader(time.now).name));
     if (!is_stale) subscriptions_.receive_batch(time, *config_, peer, *batch, publishes_all);
   } else if (const auto inputs = decode_message<FeedInputs>(message); inputs && !is_stale) {
@@ -197,6 +208,8 @@ void RecordKeeper::send_edge_heartbeats(Instant now, std::span<const LinkStatus>
     return send_to_gateways(encode_heartbeat(now));
   }
   heartbeat_due_time_ = now + dormant_interval_;
+  // Its subscribers lose their links too if it receives nothing, so it must not look sound because it can still send.
+  if (hears_no_gateway(links)) return;
   bool has_leader = false;
   size_t turn_index = ++heartbeat_count_;
   for (const NodeConfig* gateway : gateways_.at(self_.region)) {

@@ -47,6 +47,8 @@ class RecordKeeper {
   void restore_spool(const std::vector<Record>& records, WallTime retention_start, WallTime now);
   // Set it while an archive reads its files into the ledger.
   void set_loading(bool is_loading) { replicator_.set_loading(is_loading); }
+  // Set it while an archive cannot write its files, so that the gateways keep their spools.
+  void set_write_failure(bool has_failed) { replicator_.set_write_failure(has_failed); }
   // Asks the gateways of all regions for the totals of the running subscriptions up to `time`.
   void request_checkpoint(WallTime time, WallTime now) { checkpoints_.request_checkpoint(time, now); }
   // Asks them to have the spans closed that contain `time`.

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "core/base/random.h"
+#include "core/wire/appended_fields.h"
 #include "operations/records/record.h"
+#include "operations/records/record_digests.h"
 #include "roles/protocol/status.h"
 
 namespace feedrelay {
@@ -188,12 +190,15 @@ struct ChangeRequest {
   // The requester has the records of this region that end after `excluded_time`.
   std::string excluded_region;
   WallTime excluded_time;
-  WallTime checkpoint_time;  // See CheckpointPublisher.
-  WallTime split_time{};     // See SplitRequests.
+  WallTime checkpoint_time;        // See CheckpointPublisher.
+  WallTime split_time{};           // See SplitRequests.
+  bool has_write_failure = false;  // The requester is an archive, and has records only in memory.
+  PeriodDigests digests{};         // Of the requester's ledger, while it copies a backlog.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(requester_ledger_id, ledger_id, change, number, excluded_region, excluded_time, checkpoint_time, split_time);
+    visit_appended(visit, has_write_failure, digests);
   }
 };
 

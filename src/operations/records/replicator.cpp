@@ -24,9 +24,10 @@ void Replicator::request_changes(Instant now, const std::string& peer, const std
 }
 
 void Replicator::send_request(const std::string& peer, Cursor& cursor) {
-  send_(peer,
-        encode_message(ChangeRequest{ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number,
-                                     cursor.excluded_region, cursor.excluded_time, checkpoint_time_, split_time_}));
+  send_(peer, encode_message(ChangeRequest{
+                  ledger_id_, cursor.ledger_id, cursor.change, ++cursor.request_number, cursor.excluded_region,
+                  cursor.excluded_time, checkpoint_time_, split_time_, has_write_failure_,
+                  cursor.has_backlog ? ledger_.get_digests().create_list() : PeriodDigests{}}));
 }
 
 bool Replicator::receive_message(Instant now, const std::string& peer, Bytes message) {
@@ -50,6 +51,7 @@ void Replicator::send_changes(const std::string& peer, const ChangeRequest& requ
   bool is_truncated = false;
   ledger_.visit_changes(first, request.requester_ledger_id, [&](uint64_t change, const Record& record) {
     if (record.region == request.excluded_region && record.get_end() > request.excluded_time) return true;
+    if (ledger_.get_digests().is_included(record, request.digests)) return true;
     const auto previous_size = static_cast<ptrdiff_t>(encoded.size());
     MessageWriter{encoded}(record);
     if (encoded.size() > kMaxPartBytes) {
@@ -87,7 +89,8 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
   if (is_synchronized) cursor.staleness = {};
   cursor.staleness.of_own_region |= reply.staleness.of_own_region;
   cursor.staleness.of_other_region |= reply.staleness.of_other_region;
-  if (reply.request_number != cursor.request_number || cursor.change >= reply.last_change) return;
+  cursor.has_backlog = cursor.change < reply.last_change;
+  if (reply.request_number != cursor.request_number || !cursor.has_backlog) return;
   cursor.continuation_time = now;
   send_request(peer, cursor);
 }

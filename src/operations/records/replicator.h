@@ -26,6 +26,7 @@ class Replicator {
   // Requests carry these from now on.
   void set_checkpoint_time(WallTime time) { checkpoint_time_ = time; }
   void set_split_time(WallTime time) { split_time_ = time; }
+  void set_write_failure(bool has_failed) { has_write_failure_ = has_failed; }
   // Returns false if `message` is of another protocol.
   bool receive_message(Instant now, const std::string& peer, Bytes message);
 
@@ -44,6 +45,7 @@ class Replicator {
     // Only the answer to the newest request causes another, so a backlog is never requested in parallel.
     uint8_t request_number = 0;
     Instant continuation_time = kLongAgo;
+    bool has_backlog = false;  // After the last reply.
     std::string excluded_region;
     WallTime excluded_time;
     Staleness staleness;
@@ -58,6 +60,7 @@ class Replicator {
   SendToNode send_;
   std::map<std::string, Cursor> cursors_;
   bool is_loading_ = false;
+  bool has_write_failure_ = false;
   Staleness staleness_;
   WallTime checkpoint_time_;
   WallTime split_time_;

@@ -297,8 +297,9 @@ void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig&
   }
   rejected_clients_.clear();
   if (silent_records.empty()) return;
-  review_reconnections(silent_records);
-  review_duplicates(time, silent_records);
+  const ContactStarts contact_starts = find_contact_starts(time.now, silent_records);
+  review_reconnections(contact_starts, silent_records);
+  review_duplicates(time.wall_time, contact_starts, silent_records);
   std::erase_if(silent_records, [](const Record* record) { return record->status != RecordStatus::kSilent; });
   if (!silent_records.empty()) abandon_silent(time.wall_time, silent_records);
 }
@@ -352,9 +353,24 @@ void SubscriptionRecorder::review_overdue(const ClockReading& time, const Networ
   }
 }
 
+SubscriptionRecorder::ContactStarts SubscriptionRecorder::find_contact_starts(
+    Instant now, const std::vector<const Record*>& silent_records) const {
+  ContactStarts contact_starts;
+  for (const Record* record : silent_records) contact_starts.try_emplace(get_receiver(*record), kOngoing);
+  for (const auto& [series, subscription] : subscriptions_) {
+    const Record* record = subscription.record.get();
+    if (record == nullptr || record->status != RecordStatus::kOpen || now - subscription.heard_time > kOverdueTime)
+      continue;
+    const auto entry = contact_starts.find(get_receiver(*record));
+    if (entry != contact_starts.end()) entry->second = std::min(entry->second, subscription.contact_start);
+  }
+  return contact_starts;
+}
+
 // The next connection of an SRT receiver ends the silence of its last one when the wait for a keyframe is over. Removes
 // the records that have such a successor from `silent_records`.
-void SubscriptionRecorder::review_reconnections(std::vector<const Record*>& silent_records) {
+void SubscriptionRecorder::review_reconnections(const ContactStarts& contact_starts,
+                                                std::vector<const Record*>& silent_records) {
   // By the start of their first records.
   std::map<Receiver, std::multimap<WallTime, std::pair<const Record*, Subscription*>>> successors;
   for (const Record* record : silent_records) {
@@ -373,6 +389,9 @@ void SubscriptionRecorder::review_reconnections(std::vector<const Record*>& sile
     auto& candidates = successors.at(get_receiver(*record));
     const auto successor = candidates.upper_bound(record->get_end());
     if (successor == candidates.end()) return false;
+    // The receiver had another connection before this successor, which review_duplicates has yet to record.
+    if (!record->uncovered_silence && contact_starts.at(get_receiver(*record)) + kMaxClockDifference < successor->first)
+      return false;
     const auto [first, subscription] = candidates.extract(successor).mapped();
     if (first->status == RecordStatus::kOpen) return true;
     subscription->is_replacement = true;
@@ -414,23 +433,13 @@ void SubscriptionRecorder::abandon_silent(WallTime now, const std::vector<const 
 
 // While its holder has another subscription of the feed, a silent one may be one that the holder no longer needs. For
 // an SRT connection, only another one of the same receiver counts.
-void SubscriptionRecorder::review_duplicates(const ClockReading& time,
+void SubscriptionRecorder::review_duplicates(WallTime now, const ContactStarts& contact_starts,
                                              const std::vector<const Record*>& silent_records) {
-  // Of the other subscriptions: the earliest.
-  std::map<Receiver, WallTime> contact_starts;
-  for (const Record* record : silent_records) contact_starts.try_emplace(get_receiver(*record), kOngoing);
-  for (const auto& [series, subscription] : subscriptions_) {
-    const Record* record = subscription.record.get();
-    if (record == nullptr || record->status != RecordStatus::kOpen || time.now - subscription.heard_time > kOverdueTime)
-      continue;
-    const auto entry = contact_starts.find(get_receiver(*record));
-    if (entry != contact_starts.end()) entry->second = std::min(entry->second, subscription.contact_start);
-  }
   std::vector<Record> changed_records;
   for (const Record* record : silent_records) {
     const WallTime contact_start = contact_starts.at(get_receiver(*record));
     if (contact_start == kOngoing) continue;
-    const Duration silence = std::clamp<Duration>(time.wall_time - record->get_end(), 0s, kMaxSilence);
+    const Duration silence = std::clamp<Duration>(now - record->get_end(), 0s, kMaxSilence);
     // Not at the first review, in which the other one may turn out to be its replacement.
     const bool has_ended = record->uncovered_silence && record->receiver_id != 0 && silence >= kDuplicateTimeout;
     if (record->uncovered_silence && !has_ended) continue;

@@ -72,6 +72,9 @@ class SubscriptionRecorder {
     std::optional<WallTime> uncovered_end{};
   };
 
+  // By client, feed and Record::receiver_id: since when one of its subscriptions has been reporting, or kOngoing.
+  using ContactStarts = std::map<std::tuple<std::string_view, std::string_view, uint32_t>, WallTime>;
+
   Silence find_silence(WallTime now, const SeriesKey& series, const DeliveryReport& report) const;
   WallTime find_acceptance_time(WallTime report_time, Duration delay, const SeriesKey& series,
                                 const DeliveryReport& report) const;
@@ -91,9 +94,11 @@ class SubscriptionRecorder {
                                          const Record& record) const;
   void abandon_rejected(const ClockReading& time, const Subscription& subscription);
   void review_overdue(const ClockReading& time, const NetworkConfig& config, const Subscription& subscription);
-  void review_reconnections(std::vector<const Record*>& silent_records);
+  ContactStarts find_contact_starts(Instant now, const std::vector<const Record*>& silent_records) const;
+  void review_reconnections(const ContactStarts& contact_starts, std::vector<const Record*>& silent_records);
   void abandon_silent(WallTime now, const std::vector<const Record*>& silent_records);
-  void review_duplicates(const ClockReading& time, const std::vector<const Record*>& silent_records);
+  void review_duplicates(WallTime now, const ContactStarts& contact_starts,
+                         const std::vector<const Record*>& silent_records);
 
   Ledger& ledger_;
   std::string region_;

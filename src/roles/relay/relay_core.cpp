@@ -27,6 +27,7 @@ RelayCore::RelayCore(const Environment& environment, const std::shared_ptr<const
       endpoint_(endpoint),
       router_(input.get_router()),
       seed_(environment.seed) {
+  name_ = environment.credentials.get_identity().name;
   input.set_control_listener(*this);
   if (role_ == Role::kIngest) {
     gate_.emplace(
@@ -102,6 +103,8 @@ void RelayCore::add_peer(Instant now, PeerId peer, const Identity& identity) {
   } else if (catalog_handler_) {
     catalog_clients_[peer] = identity;
   }
+  // A subscriber that reaches no edge sends its final report here.
+  if (role_ == Role::kGateway && !identity.is_node) report_forwarder_.add_client(peer, identity);
   if (admission_) admission_->add_peer(now, peer, identity);
 }
 
@@ -204,6 +207,15 @@ void RelayCore::forward_ingest_report(Instant arrival_time, IngestReport& report
     if (node.role != Role::kIngest || node.venue != ingest->venue || (&node == ingest && !is_returned)) continue;
     if (Upstream* upstream = router_.find_upstream(node.name))
       upstream->get_link().send_message(&node == ingest && answer ? *answer : forwarded);
+  }
+}
+
+// A gateway records the reports of its own clients, and its peers copy those records.
+void RelayCore::forward_reports(Bytes batch) {
+  if (role_ != Role::kGateway) {
+    for (const std::string& name : gateway_names_) send_telemetry(name, batch);
+  } else if (telemetry_handler_) {
+    telemetry_handler_(poll_time_, name_, batch);
   }
 }
 

@@ -72,6 +72,7 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
     return host_.find_payload_bytes(name);
   }
 
+  void forward_reports(Bytes batch);
   void dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message);
   std::string choose_probed_gateway(Instant now) const;
   void route_ingest_report(Instant now, const std::string& sender, Bytes message);
@@ -88,15 +89,14 @@ class RelayCore final : public ControlListener, public RelayAdmissionHost {
   std::optional<PublisherGate> gate_;
   IngestViewCache ingest_views_;
   std::unique_ptr<RelayAdmissionService> admission_;
+  std::string name_;
   Relay::TelemetryHandler telemetry_handler_;
   Relay::EnrollmentHandler enrollment_handler_;
   absl::flat_hash_map<PeerId, Identity> enrollment_clients_;
   Relay::EnrollmentHandler catalog_handler_;
   absl::flat_hash_map<PeerId, Identity> catalog_clients_;
   std::vector<std::string> gateway_names_;  // Of the region.
-  ReportForwarder report_forwarder_{[this](Bytes message) {
-    for (const std::string& name : gateway_names_) send_telemetry(name, message);
-  }};
+  ReportForwarder report_forwarder_{[this](Bytes message) { forward_reports(message); }};
   UplinkProber uplink_prober_;
   std::string probed_gateway_;  // Empty unless the uplink is being probed.
   uint64_t seed_;

@@ -407,5 +407,64 @@ TEST(DeliveryReport, OneMissedPacketLowersTheAvailabilityAndNamesStayText) {
               HasSubstr("\r\n\"'=A1,\"\"x\"\"\",\"1e5\",1,36000.0,0.0,0,0,1,1,0.001,0.999999,"));
 }
 
+TEST_F(DeliveryRecordsTest, AnEdgeThatReceivesNothingIsUnreachableAlthoughItCanSend) {
+  links_["b-edge"] = {{.peer = "b-gateway-0", .is_upstream = true, .paths = {{.state = PathState::kDown}}}};
+  subscribers_[1].is_reporting = false;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(4s);
+  links_.clear();
+  subscribers_[1].is_reporting = true;
+  run_for(2s);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(5s);
+  EXPECT_THAT(list_causes("far"), ElementsAre("network"));
+}
+
+TEST_F(DeliveryRecordsTest, ALostPublisherThatReturnsDuringAGatewayOutageDoesNotExplainThat) {
+  publishers_[0].state = PublisherState::kNone;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(3s);
+  viewer_ = "b-gateway-0";
+  for (const char* name : {"a-gateway-0", "a-gateway-1"}) keepers_.erase(name);
+  run_for(1s);
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+  run_for(20s);
+  for (const char* name : {"a-gateway-0", "a-gateway-1"}) start_node(name);
+  run_for(3s);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(10s);
+  const json causes = create_report({.client = "far"})["clients"][0]["gap_seconds_by_cause"];
+  EXPECT_NEAR(causes["venue"], 6.5, 1.5);
+  EXPECT_NEAR(causes["network"], 20.5, 1.5);
+}
+
+TEST_F(DeliveryRecordsTest, OtherRegionsKnowThatAPublisherIsHeard) {
+  viewer_ = "b-gateway-0";
+  for (const PublisherState state : {PublisherState::kSending, PublisherState::kWaiting}) {
+    publishers_[0].state = state;
+    for (int count = 0; count < 60; ++count) {
+      publishers_[0].activity.heard_time = now_;
+      run_for(1s);
+      if (count > 10) {
+        ASSERT_GT(create_view().publisher_times["feed"], get_time().wall_time - 8s);
+      }
+    }
+  }
+}
+
+TEST_F(DeliveryRecordsTest, AGatewayRecordsAFinalReportThatReachedNoEdge) {
+  keepers_.erase("b-edge");
+  run_for(2s);
+  const DeliveryReport report{1, "feed", 12s, true, {{0, DeliveryState::kDelivering, 0s, 12s, "b-edge", 900, 9000}}};
+  messages_.push_back(
+      {"b-gateway-1", "b-gateway-1", encode_message(ReportBatch{{{PeerId{1}, "far", 0s, encode_message(report)}}})});
+  run_for(20s);
+  const json totals = create_report({.client = "far"})["clients"][0];
+  EXPECT_EQ(totals["released_packets"], 900);
+  EXPECT_EQ(totals["gaps"], 0);
+}
+
 }  // namespace
 }  // namespace feedrelay::records_test

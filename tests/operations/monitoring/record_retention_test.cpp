@@ -150,5 +150,33 @@ TEST(Ledger, AClientWithMostRecordsDisplacesOnlyItsOwn) {
   EXPECT_NE(ledger.find_record({{"other", 0}, 0}), nullptr);
 }
 
+TEST_F(RecordRetentionTest, ArchivesThatCannotWriteLeaveTheRecordsInTheSpools) {
+  const ArchiveContact& contact = keepers_.at("c-gateway-1").get_archive_contact();
+  keepers_.at("a-archive").set_write_failure(true);
+  run_for(70s);
+  EXPECT_TRUE(contact.is_settled());
+  keepers_.at("b-archive").set_write_failure(true);
+  run_for(3min);
+  EXPECT_FALSE(contact.is_settled());
+  EXPECT_TRUE(contact.has_backlog());
+  keepers_.at("a-archive").set_write_failure(false);
+  run_for(70s);
+  EXPECT_TRUE(contact.is_settled());
+}
+
+TEST_F(RecordRetentionTest, AnOpenEventLastsUntilItsRegionStopsRecording) {
+  Record off_air = make_event(0, RecordStatus::kOpen, 1min);
+  off_air.event = EventKind::kOffAir;
+  Record activity = make_event(0, RecordStatus::kOpen, 100s);
+  activity.series.id = 2;
+  activity.event = EventKind::kRegionActive;
+  activity.subject = "a";
+  Record later_activity = activity;
+  later_activity.series.id = 3;
+  later_activity.start += 25h;
+  const EventIndex events(std::vector{off_air, activity, later_activity});
+  EXPECT_EQ(events.find_events(EventKind::kOffAir, "feed")[0].end, activity.get_end() + kRegionCheckpointInterval);
+}
+
 }  // namespace
 }  // namespace feedrelay::records_test

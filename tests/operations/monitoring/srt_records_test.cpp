@@ -104,5 +104,26 @@ TEST_F(SrtRecordsTest, AnUnconnectedListenerIsAffectedUnlessAnEdgeReportsForIt) 
   EXPECT_THAT(create_network_view(*config_, summaries, create_view())["unconnected_outputs"], IsEmpty());
 }
 
+TEST_F(SrtRecordsTest, ALateDisconnectionIsNoGapWhileTheReceiverHasAnotherConnection) {
+  connect("b-edge");
+  const size_t index = connect("b-edge-2");
+  Subscriber& subscriber = subscribers_[index];
+  subscriber.is_reporting = false;
+  run_for(2s);
+  start_span(subscriber, kDisconnected);
+  const DeliveryReport report{.subscription_id = subscriber.id,
+                              .feed = "feed",
+                              .age = 15s + now_ - subscriber.acceptance_time,
+                              .is_final = true,
+                              .spans = {subscriber.closed_spans.back(), create_current_span(subscriber)},
+                              .host_id = kReceiverId,
+                              .release_lead = 900ms};
+  run_for(3s);
+  connect("b-edge-2");
+  forward_report(subscribers_[index], encode_message(report));
+  run_for(15s);
+  EXPECT_EQ(get_totals()["gap_seconds"], 0);
+}
+
 }  // namespace
 }  // namespace feedrelay::records_test

@@ -124,5 +124,15 @@ TEST_F(RecordFilesTest, ReadsALargeFileInBoundedParts) {
   EXPECT_EQ(record_count, records.size());
 }
 
+TEST_F(RecordFilesTest, DeletingADayKeepsTheRecordsThatEndOnTheNextOne) {
+  const WallTime midnight = kNoon + 12h;
+  append_records({make_record(1, midnight - 5min, 10min), make_record(2, midnight - 5min, 5min)});
+  EXPECT_EQ(read_records().size(), 2);
+  ASSERT_TRUE(fs::remove(directory_ / format_record_file_name(kNoon)));
+  const std::vector<Record> records = read_records({midnight});
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].series.id, 1);
+}
+
 }  // namespace
 }  // namespace feedrelay
