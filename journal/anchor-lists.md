@@ -30,6 +30,9 @@ overlap that began with a null datagram. Such a file is later by at least the sp
 
 **Loops.** `LoopDetector` is replaced by the balance of retractions and anchors. A loop shorter than about 200 ms is not recognized as one, but it has no anchors either, so its joins are `estimated`.
 
+Two of the further seeds 10,000 to 11,999 fail, as with 0.3.0, and are not traced. In 11887 both inputs lose 2%, and a `new_stream` join repeats payloads. In 10613 a packet is published
+with another header than it was written ahead with.
+
 **Without an answer.** A successor used to start after a third of the delay, and repeated its lag if it was cut off just then. Nothing airs while no ingest answers, so it now waits
 for one delay, at most 3 s (`UnansweredProbesTest`). A longer wait would keep its input from the archives for over 5 s. After it, the join is `estimated` and may repeat payloads.
 

@@ -7,7 +7,8 @@
 **Cause.** The standby compared the inputs only for one delay, and recorded only while it heard no active publisher.
 
 **Fix.** `DropoutDetector` compares the whole copy with the checkpoints, and the standby records what the feed lacks. It costs the upload of about 5 s of the feed for each dropout.
+Until its copy has passed a pause, it does not vouch for that one, so a replay of it exits with 4 meanwhile.
 
-**Test.** `StandbyOffsetTest.ALaterCopyOfADropoutIsSaved`.
+**Tests.** `StandbyOffsetTest.ALaterCopyOfADropoutIsSaved`, `StandbyRunTest.ALaterCopyVouchesForNoPauseThatItHasYetToPass`.
 
 **Not possible.** Such payloads cannot air: their slots have passed when the standby gets them.

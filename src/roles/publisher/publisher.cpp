@@ -274,9 +274,9 @@ class Publisher::State final : public FeedProvider {
     const Instant held_time = std::max(now - kMaxInputHoldTime, environment_.start_time);
     const auto unstamped = history_.find_after(stamper_.get_last_arrival_time());
     const Instant unknown_time = unstamped != history_.end() ? std::min(unstamped->arrival_time, held_time) : held_time;
-    standby_runs_.update_run(
-        epoch.get_timestamp(unknown_time),
-        epoch.get_timestamp(is_recording_ ? now : std::max(standby_->get_view_time(), unknown_time)));
+    const Instant monitored_time = (is_recording_ ? now : std::max(standby_->get_view_time(), unknown_time)) -
+                                   standby_->get_dropout_review_lag(now, history_, stamper_.get_delay());
+    standby_runs_.update_run(epoch.get_timestamp(unknown_time), epoch.get_timestamp(monitored_time));
     request_.standby_run = standby_runs_.get_announcement();
   }
 

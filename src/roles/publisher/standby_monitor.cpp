@@ -268,6 +268,13 @@ void StandbyMonitor::review_dropouts(Instant now, const InputHistory& history, I
     recording_end_time_ = std::max(recording_end_time_, now + timeout);
 }
 
+Duration StandbyMonitor::get_dropout_review_lag(Instant now, const InputHistory& history, Duration delay) const {
+  const Duration review_time = get_standby_timeout(delay) + kAlignmentInterval + kInputTimeout;
+  const bool has_input = history.find_after(now - review_time) != history.end();
+  const Duration lag = aligner_.get_input_lag();
+  return has_input && lag > get_standby_timeout(delay) ? lag + review_time : Duration{};
+}
+
 // An earlier copy that the active publisher has not reached yet looks like another stream.
 InputRange StandbyMonitor::find_unaired_input(const Takeover& takeover, const InputHistory& history,
                                               Instant saved_time) {

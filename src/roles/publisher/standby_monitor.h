@@ -67,6 +67,8 @@ class StandbyMonitor {
   // Makes needs_recording true for a moment if the feed lacks input that has arrived after `saved_time`, and that no
   // takeover has supplied. With `is_final`, none will.
   void review_dropouts(Instant now, const InputHistory& history, Instant saved_time, Duration delay, bool is_final);
+  // How long after a dropout of the active input this standby may still begin to record it. Zero if it would take over.
+  Duration get_dropout_review_lag(Instant now, const InputHistory& history, Duration delay) const;
   // The part of `history` to record before `takeover`, if that skips input after `saved_time` which may be of the
   // feed's stream and has not aired.
   InputRange find_unaired_input(const Takeover& takeover, const InputHistory& history, Instant saved_time);

@@ -1,4 +1,6 @@
 // Random handovers without a standby. The lag, the padding, the losses and the round trips vary.
+#include <gtest/gtest-spi.h>
+
 #include "core/base/random.h"
 #include "tests/roles/venue_fixture.h"
 
@@ -6,6 +8,8 @@ namespace feedrelay {
 namespace {
 
 constexpr uint64_t kTableBase = 1'000'000;
+// An open bug: losses in both inputs hide a short overlap, and the join is `new_stream`.
+constexpr uint64_t kRepeatingSeed = 11887;
 
 // The parameter is the seed.
 class HandoverModelTest : public StandbyTest, public testing::WithParamInterface<uint64_t> {
@@ -38,6 +42,7 @@ class HandoverModelTest : public StandbyTest, public testing::WithParamInterface
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HandoverModelTest, testing::Range<uint64_t>(0, 30));
 INSTANTIATE_TEST_SUITE_P(Regressions, HandoverModelTest, testing::Values(62, 377, 625, 2134, 2425, 2625));
+INSTANTIATE_TEST_SUITE_P(ExpectedFailures, HandoverModelTest, testing::Values(kRepeatingSeed));
 
 TEST_P(HandoverModelTest, RepeatsNoAnchorAndSkipsNoneThatTheSuccessorHas) {
   PublisherHost& spare = standby_;
@@ -86,6 +91,10 @@ TEST_P(HandoverModelTest, RepeatsNoAnchorAndSkipsNoneThatTheSuccessorHas) {
   const char* const join = get_join_name(joins_[0].get_join());
   // Losses in both inputs can leave too few equal anchors in a short overlap.
   const bool may_repeat = loss_percent > 0 && joins_[0].get_join() == EpochJoin::kEstimated;
+  if (GetParam() == kRepeatingSeed) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeated == anchors.end() || may_repeat), "may_repeat");
+    return;
+  }
   EXPECT_TRUE(repeated == anchors.end() || may_repeat) << join << " repeated " << *repeated;
   // The predecessor may have lost an anchor among its last payloads, in its input or on its uplink.
   if (loss_percent > 0 || gap_count_ > 0) return;

@@ -149,6 +149,27 @@ TEST_P(StandbyOffsetTest, AnInputThatChangesToAnotherStreamLosesItsLag) {
   EXPECT_EQ(joins_.at(0).get_join(), EpochJoin::kNewStream);
 }
 
+class StandbyRunTest : public StandbyTest {
+ protected:
+  StandbyRunTest() : StandbyTest({.has_publications = true}) {}
+
+  Duration get_unmonitored_time() const {
+    return standby_.publisher->get_timestamp(network_.get_time()) -
+           standby_.publication->standby_run.value().monitored_end;
+  }
+};
+
+TEST_F(StandbyRunTest, ALaterCopyVouchesForNoPauseThatItHasYetToPass) {
+  standby_.encoder.latency_packets = 6s / kPacketInterval;
+  main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t number) {
+    return std::cmp_less(number, 20s / kPacketInterval) ? std::optional(number) : std::nullopt;
+  };
+  encode_for(20s);
+  EXPECT_GT(get_unmonitored_time(), 6s);
+  encode_for(9s);
+  EXPECT_LT(get_unmonitored_time(), 200ms);
+}
+
 TEST_F(StandbyTest, AnotherEncoderIsNotRecordedOnceNoLeadCanExplainIt) {
   standby_.encoder.get_payload = [](uint64_t number) { return 1'000'000 + number; };
   encode_for(35s);
