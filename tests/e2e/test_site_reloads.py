@@ -113,6 +113,15 @@ def test_a_refused_output_is_shown_as_such_and_a_revocation_still_ends_the_site(
     assert site.process.wait(timeout=30) == 3
 
 
+def test_a_new_url_beside_a_failed_output_gets_packets(site, live_feed, tmp_path):
+    recorder = ("recorder", "feed-0", "/dev/full")
+    live_feed.start()
+    site.start(("studio", "feed-0", tmp_path / "first.ts"), recorder)
+    wait_until(lambda: site.list_events("output_failed"), "the recording has failed")
+    site.reload_outputs(format_outputs(("studio", "feed-0", tmp_path / "second.ts"), recorder))
+    wait_until(lambda: (tmp_path / "second.ts").stat().st_size > 0, "the new output has packets")
+
+
 def test_a_file_without_outputs_is_rejected_and_a_removal_is_reported_first(site, tmp_path):
     site.start(("studio", "feed-0", tmp_path / "0.ts"))
     assert "outputs = []" in site.reload_outputs("# Exported by the scheduler.\n")["reason"]

@@ -162,19 +162,15 @@ void FeedReceiver::end_feed() {
 }
 
 void FeedReceiver::request_end() {
-  is_ending_ = true;
-  loop_.stop();
+  if (!is_ending_.exchange(true)) loop_.stop();
 }
 
 Instant FeedReceiver::poll_outputs(Instant now) {
   Instant deadline = kNever;
-  size_t failed_count = 0;
   for (Entry& entry : entries_) {
     deadline = std::min(deadline, entry.destination->poll(now, subscriber_.get_feed()));
     if (entry.destination->has_ended() && !std::exchange(entry.is_end_reported, true)) on_change_();
-    failed_count += entry.destination->has_failed() ? 1 : 0;
   }
-  if (failed_count > 0 && failed_count == entries_.size()) request_end();
   if (entries_.size() > 1) loss_counter_.review(now, list_output_losses());
   return deadline;
 }

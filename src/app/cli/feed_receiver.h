@@ -74,12 +74,16 @@ class FeedReceiver final : private SubscriberListener {
   // A feed that has ended ignores both.
   void apply_profile(const ProfileUpdate& update);
   void set_rank(size_t rank);
+  // Ends the subscription. Tasks and samples go on.
+  void request_end();
   void request_stop();
   // Stops the thread, and waits for it.
   void join();
 
   const std::string& get_feed_name() const { return feed_; }
-  // After a final refusal, the failure of all outputs, or request_stop.
+  // From a final refusal or request_end on.
+  bool is_ending() const { return is_ending_; }
+  // Follows that, or request_stop.
   bool has_ended() const { return has_ended_; }
   Verdict get_verdict() const;
   bool was_accepted() const { return was_accepted_; }
@@ -106,7 +110,6 @@ class FeedReceiver final : private SubscriberListener {
   };
 
   void wait_for_acceptance();
-  void request_end();
   void start_releases(Instant now, EpochId epoch);
   void end_feed();
   Instant poll_outputs(Instant now);
@@ -157,7 +160,7 @@ class FeedReceiver final : private SubscriberListener {
   // Both exist from start to end_feed.
   std::optional<HostedNode> hosted_subscriber_;
   std::optional<Poller> delivery_poller_;
-  bool is_ending_ = false;  // After a final refusal, or the failure of all outputs.
+  std::atomic<bool> is_ending_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> was_accepted_ = false;
   std::atomic<bool> has_ended_ = false;
