@@ -16,10 +16,13 @@ constexpr Duration kStallMemory = 1s;
 constexpr Duration kStepInterval = 200ms;
 // After this long without a stall, the host's other load has changed.
 constexpr Duration kForeignLatenessMemory = 10s;
+// Below this utilization, the feeds' bursts fit into the CPU time that is left.
+constexpr double kMinShortageUtilization = 0.85;
 
 }  // namespace
 
-void HostBudget::add_stall(Instant now, Duration lateness, size_t feed_count) {
+void HostBudget::add_stall(Instant now, Duration lateness, size_t feed_count, double cpu_utilization) {
+  if (cpu_utilization < kMinShortageUtilization) return;
   if (now - std::exchange(stall_time_, now) > kForeignLatenessMemory) foreign_lateness_ = {};
   const bool is_settled = now - lateness - decrease_time_ > kStepInterval * 3 / 4;
   // No suspension ends the stalls of a hypervisor or of other processes.

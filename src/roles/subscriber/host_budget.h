@@ -10,15 +10,17 @@ namespace feedrelay {
 
 // A late release cannot be made up for, so this shortage has no delay to spend. Its slack is the tolerance of a
 // release, less the lateness of the feeds' threads. A few stalls limit nothing, however long they are. Once stalls keep
-// costing packets, each one lowers the limit, and each interval without one raises it.
+// costing packets, each one lowers the limit, and each interval without one raises it. Only the stalls of a site that
+// lacks CPU time count: no suspension shortens those of a hypervisor.
 class HostBudget {
  public:
   // A thread that is later than this has a stall, but can still release on time.
   static constexpr Duration kMinStallDuration = 8ms;
   static constexpr size_t kNoLimit = SIZE_MAX;
 
-  // A feed's thread has run `lateness` after its deadline. `feed_count` feeds are being received.
-  void add_stall(Instant now, Duration lateness, size_t feed_count);
+  // A feed's thread has run `lateness` after its deadline. `feed_count` feeds are being received. `cpu_utilization` is
+  // the busy or stolen share of the site's cores, or the used share of its quota if that is higher.
+  void add_stall(Instant now, Duration lateness, size_t feed_count, double cpu_utilization);
   // The site has `feed_count` feeds. Returns how many of them may be received, which is at least one.
   size_t update_limit(Instant now, size_t feed_count);
 

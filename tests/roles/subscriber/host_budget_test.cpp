@@ -23,7 +23,7 @@ class HostBudgetTest : public testing::Test {
     for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
       const Duration stall = get_stall(feed_count);
       for (size_t index = 0; index < feed_count && stall >= HostBudget::kMinStallDuration; ++index)
-        budget_.add_stall(now_ + index * 10us, stall, feed_count);
+        budget_.add_stall(now_ + index * 10us, stall, feed_count, cpu_utilization);
       feed_count = std::min(budget_.update_limit(now_ + 1ms, kFeedCount), kFeedCount);
       measurement.min_count = std::min(measurement.min_count, feed_count);
       measurement.costly_stall_count += stall > 20ms ? 1 : 0;
@@ -32,6 +32,7 @@ class HostBudgetTest : public testing::Test {
   }
 
   size_t feed_count = kFeedCount;
+  double cpu_utilization = 1;
 
  private:
   Instant now_{1h};
@@ -68,6 +69,12 @@ TEST_F(HostBudgetTest, StallsThatNoSuspensionEndsStopLimiting) {
   const auto get_stall = [](size_t) { return 30ms; };
   run_for(4s, get_stall);
   EXPECT_EQ(run_for(60s, get_stall).min_count, kFeedCount);
+}
+
+TEST_F(HostBudgetTest, StallsOfAHostWithIdleCpuTimeLimitNothing) {
+  cpu_utilization = 0.3;
+  size_t period_index = 0;
+  EXPECT_EQ(run_for(30s, [&](size_t) { return 25ms + ++period_index % 7 * 10ms; }).min_count, kFeedCount);
 }
 
 }  // namespace
