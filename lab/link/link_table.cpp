@@ -157,8 +157,8 @@ std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path
   if (has_role(from, Role::kEdge) && to.kind != Host::Kind::kNode && plan_.scenario.topology.edge_uplink_mbps) {
     hops.insert(hops.begin(), {.kind = TargetKind::kEdge, .index = from.index});
   }
-  if (has_host_rate(from)) hops.insert(hops.begin(), {.index = from.index, .is_host_interface = true});
-  if (has_host_rate(to)) hops.push_back({.index = to.index, .is_forward = false, .is_host_interface = true});
+  if (has_host_rate(from, to.kind != Host::Kind::kNode)) hops.insert(hops.begin(), {.index = from.index, .is_host_interface = true});
+  if (has_host_rate(to, false)) hops.push_back({.index = to.index, .is_forward = false, .is_host_interface = true});
   return hops;
 }
 
@@ -250,9 +250,11 @@ bool LinkTable::has_faults(Host host) const {
                      [&](const auto* event) { return targets_host(*event, host); });
 }
 
-bool LinkTable::has_host_rate(Host host) const {
-  return std::any_of(link_faults_.begin(), link_faults_.end(),
-                     [&](const auto* event) { return event->host_rate_mbps && targets_host(*event, host); });
+bool LinkTable::has_host_rate(Host host, bool sends_to_client) const {
+  return std::any_of(link_faults_.begin(), link_faults_.end(), [&](const auto* event) {
+    return event->host_rate_mbps && targets_host(*event, host) &&
+           (sends_to_client || event->host_rate_kind != HostRateKind::kEgressCap);
+  });
 }
 
 Channel& LinkTable::get_channel(const Hop& hop) {

@@ -75,7 +75,7 @@ class LinkTable {
   size_t get_queue_index(const Hop& hop) const;
   LinkValues draw_values(const Hop& hop, size_t link_index) const;
   bool has_faults(Host host) const;
-  bool has_host_rate(Host host) const;
+  bool has_host_rate(Host host, bool sends_to_client) const;
   bool is_ingest_or_gateway(Host host) const;
   Channel& get_channel(const Hop& hop);
   void add_host_faults(Channel& channel, Host host, bool is_sending) const;

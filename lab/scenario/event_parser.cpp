@@ -169,6 +169,8 @@ void parse_untargeted_keys(TomlValue table, const Scenario& scenario, Event& eve
   }
 }
 
+constexpr std::array<std::string_view, 3> kHostRateKindNames = {"link", "shaper", "egress_cap"};
+
 void parse_action_keys(TomlValue table, Event& event) {
   if (event.is_link_fault()) {
     if (const auto value = table["direction"])
@@ -179,6 +181,8 @@ void parse_action_keys(TomlValue table, Event& event) {
     if (const auto value = table["host_rate_mbps"]) {
       event.host_rate_mbps = parse_range(value, 0.001, kMaxRateMbps);
       if (!is_node(event.target.kind)) value.reject("the target must be an ingest, gateway, edge or archive");
+      if (const auto kind = table["host_rate_kind"])
+        event.host_rate_kind = static_cast<HostRateKind>(kind.get_choice(kHostRateKindNames));
     }
     if (!event.has_link_keys() && !event.host_rate_mbps)
       table["action"].reject("impair needs a link key or host_rate_mbps");

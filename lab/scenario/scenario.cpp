@@ -169,6 +169,7 @@ std::optional<std::string_view> find_simulation_only_feature(const Scenario& sce
   for (const Event& event : scenario.events) {
     if (event.action == Action::kDamageDisk) return "the action damage_disk";
     if (event.action == Action::kSteal) return "the action steal";
+    if (event.host_rate_kind == HostRateKind::kShaper) return "host_rate_kind = \"shaper\"";
     if (event.action == Action::kThrottleCpu && event.target.kind == TargetKind::kSubscribers)
       return "the action throttle_cpu on subscribers";
   }

@@ -146,6 +146,12 @@ struct Target {
   }
 };
 
+enum class HostRateKind : uint8_t {
+  kLink,       // A queue beyond the host drops the excess.
+  kShaper,     // The host's kernel refuses the sends, as behind tbf.
+  kEgressCap,  // As kLink, but only for what the host sends to clients.
+};
+
 struct Event {
   Duration time{};
   std::optional<Duration> duration;
@@ -155,6 +161,7 @@ struct Event {
   Direction direction = Direction::kBoth;     // cut, impair, flap.
   LinkSettings link;                          // impair.
   std::optional<NumberRange> host_rate_mbps;  // impair.
+  HostRateKind host_rate_kind = HostRateKind::kLink;
   Duration period{};                          // flap, steal.
   bool power_loss = false;                    // kill.
   NumberRange offset_ms;                      // clock_step.

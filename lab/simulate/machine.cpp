@@ -18,6 +18,8 @@ constexpr size_t kDatagramsPerIteration = 2048;
 constexpr Duration kWakeLatency = 20us;
 // A node that is overdue for this many turns, one second, would keep a real core busy.
 constexpr size_t kMaxOverduePolls = 1s / kWakeLatency;
+// Half of a link's default queue.
+constexpr Duration kMaxShaperBacklog = 25ms;
 
 }  // namespace
 
@@ -61,7 +63,17 @@ void Socket::send(const Route& route, std::span<const Datagram> datagrams) {
   cpu_.charge_send(machine_.get_now(), datagrams);
   if (machine_.host_.kind == Host::Kind::kNode)
     machine_.traffic_.record_sent(machine_.get_now(), route.remote, datagrams);
+  if (machine_.shaper_rate_ < kUnlimitedRate) {
+    size_t ip_bytes = 0;
+    for (const Datagram& datagram : datagrams) ip_bytes += datagram.get_size() + kIpAndUdpHeaderBytes;
+    machine_.shaper_drain_time_ = std::max(machine_.shaper_drain_time_, machine_.get_now()) +
+                                  machine_.shaper_rate_.get_duration(static_cast<double>(ip_bytes));
+  }
   machine_.shard_.send_datagrams(*this, route, datagrams);
+}
+
+bool Socket::is_send_blocked(const Route& /*route*/) const {
+  return machine_.shaper_drain_time_ > machine_.get_now() + kMaxShaperBacklog;
 }
 
 void Socket::deliver_batch(SimulatedBatch& batch) {

@@ -43,6 +43,7 @@ class Socket final : public Network, private VirtualTime::Handler {
   uint16_t open_dial_port();
 
   void send(const Route& route, std::span<const Datagram> datagrams) override;
+  bool is_send_blocked(const Route& route) const override;
   bool has_zero_copy() const override { return true; }
   bool has_unread_input() const override { return !backlog_.empty(); }
   Instant get_input_time() const override { return backlog_.empty() ? kNever : backlog_.front().arrival_time; }
@@ -114,6 +115,8 @@ class Machine {
   void close_sockets();
   void set_paused(bool is_paused);
   void step_wall_clock(Duration offset) { wall_step_ += offset; }
+  // The kernel refuses sends while a shaper with `rate` has a backlog of 25 ms. The links emulate its delay.
+  void set_shaper_rate(DataRate rate) { shaper_rate_ = rate; }
   // A NAT drops its mappings and assigns new public ports.
   void rebind_ports();
 
@@ -134,6 +137,8 @@ class Machine {
   ClockError clock_;
   ProcessCpu* cpu_ = nullptr;
   NodeTrafficMeter traffic_;
+  DataRate shaper_rate_ = kUnlimitedRate;
+  Duration shaper_drain_time_ = -kForever;
   Duration wall_step_{};
   bool is_paused_ = false;
   Machine* address_owner_ = this;
