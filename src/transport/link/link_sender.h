@@ -146,6 +146,7 @@ class LinkSender {
   Duration reviewed_margin_{};       // Of its frontier, at the last review.
   Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
   QueueKey queue_key_;
+  Instant blocked_time_ = kLongAgo;  // When the kernel last had no room for its batch.
   Instant enqueue_time_ = kNever;        // Since when it has waited for a turn.
   Instant loss_sample_time_ = kLongAgo;  // The send time up to which loss_ covers the reports.
   LinkLoss loss_;                        // Without the site.

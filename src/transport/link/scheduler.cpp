@@ -163,7 +163,7 @@ Instant Scheduler::poll(Instant now, Input input) {
   is_running_ = deadline_ == now;
   const bool has_output = !rank_queue_.empty() || !deadline_queue_.empty() || is_advance_pending_;
   meter_.record_poll(now,
-                     has_output && (uplink_bucket_.get_balance() < 0 || blocked_count_ > 0)
+                     is_kernel_limited_ || (has_output && (uplink_bucket_.get_balance() < 0 || blocked_count_ > 0))
                          ? LoadMeter::Backlog::kUplink
                      : has_output || input.is_partial || is_overdue ? LoadMeter::Backlog::kCpu
                                                                     : LoadMeter::Backlog::kNone,
