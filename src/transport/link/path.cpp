@@ -20,6 +20,7 @@ constexpr Duration kPaddingInterval = 500ms;
 constexpr uint64_t kMaxUnconfirmedPadding = 4;
 
 constexpr double kHealthyLoss = 0.05;
+constexpr double kHealthyCapacityFactor = 1.25;  // Of the demand.
 constexpr Duration kShortQueueDelay = 9ms;
 // Congestion even without loss.
 constexpr Duration kCongestionQueueDelay = 25ms;
@@ -191,6 +192,12 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
   } else if (is_recently_lossy()) {
     // A policer, or random loss. Sending more than arrives harms little in the first case, and is needed in the second.
     capacity_ = delivery_rate_ * (1.08 / (1 - std::min(loss, 0.5) * 0.7));
+    // That rate shrinks at every step under heavy random loss. So a link that delivers less than a healthy one makes up
+    // for all of its loss. A last hop does not, because policed sites would double what their edge sends.
+    if (!load.is_last_hop) {
+      const DataRate required_rate = std::min(delivery_rate_ * 1.08, load.demand * kHealthyCapacityFactor);
+      capacity_ = std::max(capacity_, required_rate * (1 / (1 - std::min(loss, 0.5))));
+    }
     capacity_change_time_ = now;
   } else if (now - capacity_change_time_ > round_trip_ + kRateWindow) {
     // Batches that overflow a short queue lose their ends, without a trace in the delay of the messages that pass.
