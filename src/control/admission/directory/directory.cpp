@@ -425,9 +425,9 @@ class Directory final : public RelayAdmissionService {
       pacer_.record_placement();
       client.placement_time = now;
     }
-    query.excluded_edges = {&edge->contact.name, 1};
+    query.excluded_edges = {};
     client.reply = {};
-    client.reply.edges = draw_standby_edges(region_, query, kPlacedEdgeCount - 1, placement_counts_[query.feed]++);
+    client.reply.edges = draw_standby_edges(region_, *edge, query, kPlacedEdgeCount - 1, random_);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
     waiting_list_.remove_request(client.peer);
@@ -525,7 +525,6 @@ class Directory final : public RelayAdmissionService {
   RelayAdmissionHost& host_;
   RegionClock clock_;
   Random random_;
-  std::map<FeedKey, uint64_t> placement_counts_;
   std::shared_ptr<const NetworkConfig> config_;
   std::map<FeedKey, DataRate> bitrates_;
   RegionView region_;

@@ -15,8 +15,8 @@ constexpr double kToleratedImbalance = 1.1;
 constexpr double kToleratedSubscriptions = 2 * kFeedCost;
 // Of an edge's load, for catching up. A request may wait for room only while the edge lacks this reserve.
 constexpr double kCpuReserveFraction = 0.25;
-// The subscribers that share a standby take at most this fraction of any edge's uplink.
-constexpr double kMaxStandbyGroupFill = 0.05;
+// Of a standby's room, for the subscribers of one feed. Those of the failed edge's other feeds may need the rest.
+constexpr double kStandbyRoomFraction = 0.5;
 constexpr size_t kSampledEdgeCount = 16;
 constexpr double kMinRelativeRoom = 0.25;
 // Of each of the two kinds.
@@ -204,21 +204,40 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
   return denial;
 }
 
-std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
-                                            uint64_t placement_index) {
-  std::vector<const EdgeView*> edges;
-  std::vector<const EdgeView*> draining_edges;
-  DataRate group_load = query.bitrate * (4 * kFeedCost);
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary,
+                                            const PlacementQuery& query, size_t count, Random& random) {
+  struct Candidate {
+    bool is_draining;
+    bool lacks_room;
+    bool lacks_feed;
+    uint64_t distance;  // From the primary edge, in the feed's cyclic order.
+    const EdgeView* edge;
+
+    auto operator<=>(const Candidate&) const = default;
+  };
+  const uint64_t primary_key = get_edge_order_key(primary.contact.name, query.feed);
+  std::vector<Candidate> candidates;
   for (const size_t index : region.get_active_indexes()) {
     const EdgeView& edge = region.get_edges()[index];
-    if (!can_take_failover(edge, query)) continue;
-    (edge.is_draining() ? draining_edges : edges).push_back(&edge);
-    group_load = std::min(group_load, edge.report.uplink_rate * kMaxStandbyGroupFill);
+    if (&edge == &primary || !can_take_failover(edge, query)) continue;
+    candidates.push_back({edge.is_draining(), get_room(edge, query) < query.bitrate.bytes_per_second,
+                          !reports_feed(edge, query.feed),
+                          get_edge_order_key(edge.contact.name, query.feed) - primary_key, &edge});
   }
-  const auto group_size = static_cast<uint64_t>(group_load / query.bitrate) / region.get_gateway_count();
-  const uint64_t seed = mix_bits(query.feed) + placement_index / std::max<uint64_t>(group_size, 1);
-  std::vector<NodeContact> contacts = draw_by_room(edges, query, count, seed);
-  append_drawn_edges(draining_edges, query, count, seed, contacts);
+  std::ranges::sort(candidates);
+  // Reports have no count for each feed, so the copy is taken to have the edge's mean number of subscribers.
+  double copy_load =
+      (primary.get_load() * (query.bitrate / std::max(primary.report.feed_load, query.bitrate))).bytes_per_second;
+  std::vector<const EdgeView*> group;
+  for (const Candidate& candidate : candidates) {
+    const bool is_needed = !candidate.lacks_room && (copy_load > 0 || !candidate.lacks_feed);
+    if (!group.empty() && (candidate.is_draining || !(is_needed || candidates.front().lacks_room))) break;
+    group.push_back(candidate.edge);
+    copy_load -= get_room(*candidate.edge, query) * kStandbyRoomFraction;
+  }
+  std::vector<NodeContact> contacts = draw_by_room(group, query, count, random.draw_bits());
+  for (size_t index = group.size(); index < std::min(count, candidates.size()); ++index)
+    contacts.push_back(candidates[index].edge->contact);
   return contacts;
 }
 

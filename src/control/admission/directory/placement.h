@@ -28,11 +28,11 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
 
 // The draws below name draining edges last. They take failovers, and are part of the reserve.
 
-// Draws up to `count` distinct edges with a probability proportional to their room, so that the subscribers of a failed
-// edge spread. A few consecutive placements of a feed, counted by `placement_index`, get the same result at every
-// gateway, so that the failure opens the feed on few edges. Linear in the number of edges.
-std::vector<NodeContact> draw_standby_edges(const RegionView& region, const PlacementQuery& query, size_t count,
-                                            uint64_t placement_index);
+// Up to `count` standbys for a subscriber of `primary`, such that the failure of `primary` does not multiply the copies
+// of the feed. They are drawn by room from the edges that carry the feed, and from as many of those that follow
+// `primary` in the feed's order as its subscribers need. Every gateway has the same order.
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary,
+                                            const PlacementQuery& query, size_t count, Random& random);
 // Draws independently and in constant time, from a sample of the edges, and without those that have much less room than
 // the others.
 std::vector<NodeContact> sample_roomy_edges(const RegionView& region, const PlacementQuery& query, size_t count,
