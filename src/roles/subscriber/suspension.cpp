@@ -50,13 +50,14 @@ void Suspension::on_release(Instant now, Instant deadline, std::span<const Packe
     listener_.on_resumed(now);
     report_signal(now, true);
   }
-  has_released_ = true;
+  has_started_ = has_released_ = true;
   listener_.on_release(now, deadline, packets, key);
 }
 
 void Suspension::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   if (now < resume_slot_ || is_catching_up_) stop_delivery(now);
   if (is_stopped_) return extend_gap(epoch, range);
+  has_started_ = true;
   listener_.on_gap(now, epoch, range);
 }
 
@@ -66,7 +67,7 @@ void Suspension::on_late_packet(Duration lateness) {
 
 void Suspension::on_epoch_changed(Instant now, EpochId epoch) {
   report_gap(now);
-  if (has_released_) listener_.on_epoch_changed(now, epoch);
+  if (has_started_) listener_.on_epoch_changed(now, epoch);
 }
 
 void Suspension::on_signal_changed(Instant now, bool has_signal) {
@@ -91,9 +92,9 @@ Instant Suspension::report_changed_reason(Instant now) {
   return kNever;
 }
 
-// Nothing is owed before the first release.
+// Nothing is owed before the first release or gap.
 void Suspension::extend_gap(EpochId epoch, SequenceRange range) {
-  if (has_released_ && range.get_size() > 0) gap_ = {epoch, {gap_ ? gap_->range.begin : range.begin, range.end}};
+  if (has_started_ && range.get_size() > 0) gap_ = {epoch, {gap_ ? gap_->range.begin : range.begin, range.end}};
 }
 
 void Suspension::report_gap(Instant now) {

@@ -69,6 +69,7 @@ class Suspension final : public ReleaseListener {
   bool is_stopped_ = false;
   bool is_catching_up_ = false;
   bool has_released_ = false;
+  bool has_started_ = false;  // With a release or a gap.
   bool has_signal_ = true;  // As last reported.
   std::optional<Gap> gap_;
   std::string reason_;
