@@ -20,6 +20,8 @@ constexpr Duration kMinRateWindow = 100ms;
 constexpr double kMaxIdleHeaderFactor = 1.5;
 // A window with a keyframe in it overstates the mean rate by about this much.
 constexpr double kKeyframeRateAllowance = 1.15;
+// Senders pace at over twice the wire rate, so a delay's packets may exceed that rate by this factor.
+constexpr double kBurstRateAllowance = 1.3;
 constexpr double kTypicalPayloadBytes = 1316;
 // Senders pace by the wire rate. Below this one, a single repair would wait for a large part of the delay.
 constexpr DataRate kMinWireRate = DataRate::from_mbps(0.1);
@@ -98,6 +100,7 @@ void Epoch::merge_info(Instant now, const EpochInfo& info) {
     // A replaced publisher ends its epoch with packets that it still held at a later heartbeat.
     info_.published_end = std::max(info_.published_end, info.published_end);
   }
+  if (info_.published_end > previous_end) measure_burst_rate();
   if (info_.published_end != previous_end || publication_heartbeat_ == WallTime{})
     publication_heartbeat_ = info_.heartbeat;
   for (const KeyGeneration& key : info.keys) {
@@ -225,7 +228,7 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
       const auto window_bytes = static_cast<double>(rate_window_payload_bytes_);
       const DataRate measured{window_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
       const double header_factor = get_header_factor();
-      wire_rate_ = std::max({kMinWireRate, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
+      wire_rate_ = std::max({kMinWireRate, burst_rate_, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
                              measured * header_factor});
     }
     rate_window_start_ = timestamp;
@@ -240,6 +243,20 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
   const DataRate measured{static_cast<double>(rate_window_payload_bytes_) /
                           to_seconds(std::max(kMinRateWindow, timestamp - rate_window_start_))};
   wire_rate_ = std::max(wire_rate_, std::min(measured, parameters_.bitrate) * get_header_factor());
+}
+
+// A burst reaches each hop only as fast as the hop before it paces, so arrivals understate it. The publisher's count
+// does not.
+void Epoch::measure_burst_rate() {
+  burst_rate_ = {};
+  // The first held packet may have expired long ago.
+  const Packet* first = ring_.find(ring_.find_held(ring_.get_span().begin + 1));
+  if (first == nullptr || first->get_header().sequence >= info_.published_end) return;
+  const double bytes = std::min(static_cast<double>(info_.published_end - first->get_header().sequence) * get_mean_wire_size(),
+                                static_cast<double>(max_payload_bytes_));
+  const Duration duration = std::max({parameters_.delay, kRateWindow, info_.heartbeat - first->get_header().timestamp});
+  burst_rate_ = {bytes / to_seconds(duration) / kBurstRateAllowance};
+  wire_rate_ = std::max(wire_rate_, burst_rate_);
 }
 
 double Epoch::get_header_factor() const {

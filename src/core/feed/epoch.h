@@ -102,6 +102,7 @@ class Epoch {
   void discard_after_clock_setback(Instant now);
   void measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t payload_bytes);
   // Wire bytes per payload byte in the current rate window.
+  void measure_burst_rate();
   double get_header_factor() const;
   bool is_skippable(const KeyframeInterval& interval, Instant first_slot) const;
   bool is_insertable(Instant now, const Packet& packet) const;
@@ -119,6 +120,7 @@ class Epoch {
   uint64_t max_payload_bytes_ = 0;
 
   DataRate wire_rate_;
+  DataRate burst_rate_;  // The lowest wire rate that carries the published packets within one delay.
   WallTime rate_window_start_;
   uint64_t rate_window_packets_ = 0;
   uint64_t rate_window_payload_bytes_ = 0;
