@@ -40,6 +40,7 @@ LoadBoard::Totals LoadBoard::publish(Instant now, size_t worker_index, const Ent
       std::min(meter_.get_limit(), configured_rate * (configured_rate < kUnlimitedRate ? kMediaShare : 1));
   totals_.is_uplink_measured = meter_.get_limit() < configured_rate;
   totals_.is_experiment = meter_.is_experiment() && totals_.is_uplink_measured;
+  totals_.last_reference_site = totals_.is_experiment ? meter_.find_last_reference_site() : std::nullopt;
   totals_.cut_time = meter_.get_cut_time();
   totals_.is_full =
       demand_ * kRepairFactor > meter_.get_limit() || meter_.has_common_loss() ||

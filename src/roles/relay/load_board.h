@@ -23,6 +23,7 @@ class LoadBoard {
     bool is_uplink_measured = false;
     bool is_experiment = false;
     Instant cut_time = kLongAgo;
+    std::optional<uint64_t> last_reference_site;
     uint64_t confirmation_count = 0;  // See UplinkMeter.
     bool is_full = false;  // Subscriptions are suspended, or the demand has reached the measured uplink rate.
   };

@@ -226,6 +226,7 @@ void RelayWorker::publish_load(Instant now) {
   scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)),
                              totals.is_uplink_measured);
   scheduler_.set_uplink_experiment(now, totals.is_experiment, totals.cut_time);
+  scheduler_.set_reference_sites(now, totals.last_reference_site);
 }
 
 Instant RelayWorker::poll(Instant now) {

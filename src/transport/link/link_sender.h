@@ -65,6 +65,7 @@ class LinkSender {
   Instant get_deadline() const;
   // From when on the link has used no more than its feeds' rate and its allowance for repairs and catch-up.
   Instant get_allowance_time() const;
+  ServiceRank get_queue_rank() const { return is_reference_ ? ServiceRank{.negated_priority = INT64_MIN} : rank_; }
   void remove_streams_of(const FeedOutput& output);
   // The supply of the feed of `stream` has changed.
   void announce_offer(Instant now, const SendStream& stream);
@@ -149,7 +150,12 @@ class LinkSender {
   Instant blocked_time_ = kLongAgo;  // When the kernel last had no room for its batch.
   Instant enqueue_time_ = kNever;        // Since when it has waited for a turn.
   Instant loss_sample_time_ = kLongAgo;  // The send time up to which loss_ covers the reports.
+  Instant loss_sample_receive_time_ = kLongAgo;  // The same on the peer's clock, which leaves out what a queue takes.
+  uint64_t loss_sample_bytes_ = 0;               // What the peer had received by then.
   LinkLoss loss_;                        // Without the site.
+  // In an experiment with reference sites.
+  bool is_reference_ = false;
+  bool is_paused_ = false;
   bool is_queued_ = false;
   bool has_backlog_ = false;  // Its last turn has left packets to send.
   bool is_paced_ = false;     // The last batch was cut short by a rate limit, and more packets wait.

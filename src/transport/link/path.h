@@ -71,7 +71,8 @@ class Path {
   Instant get_last_media_time() const { return last_media_time_; }
   // The send time of the newest progress message that is known to have arrived.
   Instant get_confirmed_time() const { return last_echo_ ? last_echo_->send_time : kLongAgo; }
-  // The media that had arrived before that message.
+  // When that message arrived, on the peer's clock, and what had arrived by then.
+  Instant get_receive_time() const { return last_echo_ ? last_echo_->receive_time : kLongAgo; }
   uint64_t get_received_bytes() const { return last_counts_.received_bytes; }
   // True if the path has recently lost packets to a full queue.
   bool has_overflowed() const { return echo_arrival_time_ < overflow_end_; }

@@ -39,7 +39,7 @@ void Scheduler::remove_link(LinkSender& link) {
 void Scheduler::dequeue_link(LinkSender& link) {
   if (!std::exchange(link.is_queued_, false)) return;
   if (deadline_queue_.erase(link.queue_key_) + spare_queue_.erase(link.queue_key_) == 0)
-    rank_queue_.erase({link.rank_, link.queue_key_.second});
+    rank_queue_.erase({link.get_queue_rank(), link.queue_key_.second});
 }
 
 void Scheduler::requeue_link(Instant now, LinkSender& link) {
@@ -78,12 +78,12 @@ void Scheduler::enqueue_link(Instant now, LinkSender& link) {
 void Scheduler::advance_queues(Instant now) {
   while (!spare_queue_.empty() && spare_queue_.begin()->first.first <= now)
     requeue_link(now, *spare_queue_.begin()->second);
-  if (!policy_.is_last_hop || !is_late() || !(is_cut_ || is_overloaded())) return;
-  while (!deadline_queue_.empty() && deadline_queue_.begin()->first.first <= now) {
+  if (!policy_.is_last_hop || !(has_reference_sites_ || (is_late() && (is_cut_ || is_overloaded())))) return;
+  while (!deadline_queue_.empty() && (has_reference_sites_ || deadline_queue_.begin()->first.first <= now)) {
     LinkSender* link = deadline_queue_.begin()->second;
-    if (link->next_slot_ - now > get_critical_margin(link->slack_floor_)) break;
+    if (!has_reference_sites_ && link->next_slot_ - now > get_critical_margin(link->slack_floor_)) break;
     deadline_queue_.erase(deadline_queue_.begin());
-    rank_queue_.emplace(std::pair(link->rank_, link->queue_key_.second), link);
+    rank_queue_.emplace(std::pair(link->get_queue_rank(), link->queue_key_.second), link);
   }
 }
 
@@ -300,7 +300,7 @@ void Scheduler::probe_waiting_links(Instant now) {
 
 void Scheduler::check_invariants() const {
   for (const auto& [key, link] : deadline_queue_) FEEDRELAY_CHECK(link->is_queued_ && link->queue_key_ == key);
-  for (const auto& [key, link] : rank_queue_) FEEDRELAY_CHECK(link->is_queued_ && link->rank_ == key.first);
+  for (const auto& [key, link] : rank_queue_) FEEDRELAY_CHECK(link->is_queued_ && link->get_queue_rank() == key.first);
   for (const auto& [key, link] : spare_queue_) {
     FEEDRELAY_CHECK(link->is_queued_ && link->queue_key_ == key);
     // No subscription is left to spare capacity before the slack has reached its floor.

@@ -56,6 +56,9 @@ class Scheduler {
   // The rate of an experiment of UplinkMeter starves no subscription. Loss counts only if it was sent after `cut_time`.
   // Call it after set_uplink_rate.
   void set_uplink_experiment(Instant now, bool is_experiment, Instant cut_time);
+  // With a value, an edge serves the sites up to that key, then the first subscriptions that fit the uplink's rate, and
+  // pauses the others. Call it after set_uplink_rate.
+  void set_reference_sites(Instant now, std::optional<uint64_t> last_reference_site);
   void set_utilization(double busy_fraction) { previous_utilization_ = std::exchange(utilization_, busy_fraction); }
   // Call it before the worker acts on its input. `wait` is as from get_input_wait.
   void record_input_wait(Instant now, Duration wait);
@@ -283,6 +286,7 @@ class Scheduler {
   DataRate uplink_rate_ = kUnlimitedRate;
   bool is_uplink_measured_ = false;
   bool is_uplink_experiment_ = false;
+  bool has_reference_sites_ = false;
   bool has_widespread_loss_ = false;
   Instant uplink_cut_time_ = kLongAgo;
   TokenBucket uplink_bucket_;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "transport/link/scheduler.h"
 
@@ -157,6 +158,28 @@ void Scheduler::set_uplink_experiment(Instant now, bool is_experiment, Instant c
     meter_.record_poll(now, LoadMeter::Backlog::kNone, tick_period_);
 }
 
+void Scheduler::set_reference_sites(Instant now, std::optional<uint64_t> last_reference_site) {
+  if (!std::exchange(has_reference_sites_, last_reference_site.has_value()) && !has_reference_sites_) return;
+  std::vector<std::tuple<bool, ServiceRank, uint64_t>> order;
+  for (const auto& [id, link] : links_)
+    order.emplace_back(hash_site(link->connection_) > last_reference_site.value_or(0), link->rank_, id);
+  std::ranges::sort(order);
+  DataRate rate;
+  for (const auto& [may_pause, rank, id] : order) {
+    LinkSender& link = *find_link(id);
+    link.is_paused_ = has_reference_sites_ && may_pause && rate >= uplink_rate_;
+    rate += link.load_.demand * kMinimumRateFactor;
+    if (const bool is_reference = has_reference_sites_ && !may_pause; is_reference != link.is_reference_) {
+      const bool was_queued = link.is_queued_;
+      dequeue_link(link);
+      link.is_reference_ = is_reference;
+      if (was_queued) enqueue_link(now, link);
+    }
+    // The reference sites may not be spread evenly over the workers.
+    if (link.is_reference_) uplink_rate_ = std::max(uplink_rate_, rate);
+  }
+}
+
 void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
   double lost_count = 0;
   for (LinkSender* link : links) {
@@ -164,9 +187,14 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
     Path& path = link->paths_.get_path(link->paths_.get_ranking().front());
     auto [reported_packets, lost_packets] = path.take_loss_sample();
     const Instant start_time = std::exchange(link->loss_sample_time_, path.get_confirmed_time());
+    const Instant receive_time = std::exchange(link->loss_sample_receive_time_, path.get_receive_time());
+    const uint64_t start_bytes = std::exchange(link->loss_sample_bytes_, path.get_received_bytes());
     if (start_time < uplink_cut_time_) {
       reported_packets = lost_packets = 0;
       link->loss_ = {};
+    } else if (has_reference_sites_ && link->has_backlog_) {
+      link->loss_.delivered_bytes += static_cast<double>(link->loss_sample_bytes_) - static_cast<double>(start_bytes);
+      link->loss_.required_bytes += link->load_.demand.get_bytes(path.get_receive_time() - receive_time);
     }
     uplink_sample_.reported_packets += reported_packets;
     link->loss_.reported_packets = (link->loss_.reported_packets + reported_packets) * kLossDecay;
@@ -184,6 +212,7 @@ void Scheduler::sample_loss(const std::vector<LinkSender*>& links) {
     // The peers beyond the region may all share one path.
     const bool has_own_path = policy_.is_last_hop || link->is_regional_;
     LinkLoss& loss = uplink_sample_.links.emplace_back(link->loss_);
+    loss.is_limited = link->paths_.get_best_path().has_limited_credit(uplink_sample_.time);
     loss.site = has_own_path ? hash_site(link->connection_) : 0;
   }
   const auto is_lossy = [](const LinkLoss& loss) { return loss.lost_packets > kCongestionLoss * loss.sent_packets; };

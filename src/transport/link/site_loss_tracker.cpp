@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "transport/link/path.h"
@@ -22,6 +23,14 @@ constexpr double kMaxMeanLossSpread = 2;
 constexpr Duration kSiteRetention = 1min;
 // A site with fewer, such as a newcomer or one that waits for its turn, is no evidence that the uplink has room.
 constexpr double kMinReportedPackets = 4;
+// Fewer pass a policer by chance.
+constexpr double kMinRecoveryPackets = 12;
+constexpr Duration kLossMemory = 1s;
+// A full queue may spare this few sites for that long.
+constexpr size_t kSitesPerLossFreeSite = 20;
+constexpr Duration kLimitMemory = 2500ms;
+// The keys are hashes, so this selects a quarter of the sites.
+constexpr uint64_t kLastCommonReferenceSite = UINT64_MAX / 4;
 
 double compute_loss(const LinkLoss& sum) { return sum.lost_packets / std::max(sum.reported_packets, 1.0); }
 
@@ -33,6 +42,8 @@ void add_packets(LinkLoss& sum, const LinkLoss& link) {
   sum.sent_packets += link.sent_packets;
   sum.lost_packets += link.lost_packets;
   sum.reported_packets += link.reported_packets;
+  sum.delivered_bytes += link.delivered_bytes;
+  sum.required_bytes += link.required_bytes;
 }
 
 }  // namespace
@@ -47,14 +58,24 @@ SiteLossTracker::Summary SiteLossTracker::update(Instant now, std::span<const Li
   LinkLoss total;
   LinkLoss healthy;
   std::vector<double> losses;
-  for (const auto& [key, site] : sites_) {
+  size_t site_count = 0;
+  size_t loss_free_count = 0;
+  for (auto& [key, site] : sites_) {
     if (!site.has_evidence(now)) continue;
+    if (compute_loss(site.current) > kCongestionLoss) site.loss_time = now;
+    ++site_count;
+    loss_free_count += now - site.loss_time > kLossMemory ? 1 : 0;
     add_packets(total, site.current);
     if (site.is_weak) continue;
     add_packets(healthy, site.current);
     losses.push_back(compute_loss(site.current));
   }
-  Summary summary;
+  Summary summary{.is_loss_at_all_sites = loss_free_count * kSitesPerLossFreeSite < site_count};
+  if (is_experiment) {
+    review_reference_sites(now, summary);
+  } else {
+    choose_reference_sites(now);
+  }
   if (compute_loss(total) > 0)
     summary.healthy_loss_ratio = std::clamp(compute_loss(healthy) / compute_loss(total), 0.0, 1.0);
   if (losses.size() < (is_experiment ? 1 : kMinSiteCount)) return summary;
@@ -71,9 +92,43 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
     Site& site = sites_.try_emplace(link.site, Site{.mean_loss = reference_loss_}).first->second;
     if (site.service_time != now) site.current = {};
     site.service_time = now;
+    if (link.is_limited) site.limit_time = now;
     add_packets(site.current, link);
   }
   std::erase_if(sites_, [&](const auto& entry) { return now - entry.second.service_time > kSiteRetention; });
+}
+
+void SiteLossTracker::choose_reference_sites(Instant now) {
+  last_reference_site_ = kLastCommonReferenceSite;
+  bool has_lossy_site = false;
+  for (auto& [key, site] : sites_) {
+    // Path::take_loss_sample omits the heaviest loss.
+    site.had_loss = site.service_time == now && !site.is_weak &&
+                    (!site.has_evidence(now) || compute_loss(site.current) > kCongestionLoss);
+    site.has_recovered = false;
+    if (site.had_loss && !std::exchange(has_lossy_site, true))
+      last_reference_site_ = std::max(last_reference_site_, key);
+  }
+}
+
+void SiteLossTracker::review_reference_sites(Instant now, Summary& summary) {
+  for (auto& [key, site] : sites_) {
+    if (key > last_reference_site_) break;
+    // A site that limits its own rate changes its loss by itself.
+    if (!site.has_evidence(now) || !site.had_loss || now - site.limit_time < kLimitMemory) continue;
+    if (compute_loss(site.current) > kCongestionLoss) {
+      summary.has_relapsed_site |= site.has_recovered;
+    } else if (site.current.reported_packets >= std::max(kMinRecoveryPackets, site.current.sent_packets / 2) &&
+               site.current.delivered_bytes >= site.current.required_bytes) {
+      summary.has_recovered_site = site.has_recovered = true;
+    }
+  }
+}
+
+bool SiteLossTracker::has_common_reference() const { return last_reference_site_ == kLastCommonReferenceSite; }
+
+void SiteLossTracker::forget_recovery() {
+  for (auto& [key, site] : sites_) site.has_recovered = false;
 }
 
 void SiteLossTracker::classify_sites(Instant now) {

@@ -23,6 +23,10 @@ constexpr double kDrainFactor = 0.97;
 constexpr int kMaxCutCount = 5;
 // Of the common loss. Media is sent in bursts, and loses more than single probes do.
 constexpr double kMinProbeLossRatio = 0.25;
+// The probes show a full uplink within this time.
+constexpr Duration kProbeTime = 2 * kWindow;
+constexpr Duration kFailureMemory = 1min;
+constexpr int kMaxFailureCount = 4;
 constexpr Duration kMaxRecoveryTime = 3 * kWindow;
 constexpr Duration kMaxRelapseTime = 2 * kWindow;
 // A cut to the delivery rate leaves less than this of a full uplink's loss.
@@ -59,7 +63,7 @@ UplinkMeter::Measurement UplinkMeter::measure_window(Instant now, const std::vec
                              &UplinkSample::reviewed_links, &UplinkSample::round_trip_seconds})
       sum.*field += end.*field - start.*field;
   }
-  const SiteLossTracker::Summary sites = sites_.update(now, sum.links, cut_count_ > 0);
+  const SiteLossTracker::Summary& sites = measurement.sites = sites_.update(now, sum.links, cut_count_ > 0);
   measurement.loss =
       std::min(sum.lost_packets / std::max(sum.reported_packets, 1.0) * sites.healthy_loss_ratio, kMaxLoss);
   measurement.common_loss = std::min(measurement.loss, sites.common_loss);
@@ -85,13 +89,18 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   has_common_loss_ = measurement.loss > kCongestionLoss && (is_limited || passes_uplink) &&
                      (measurement.common_loss > kMaxResidualLoss || (cut_count_ > 0 && !is_confirmed()));
   if (candidate_rate_ > DataRate{}) return review_relapse(now, measurement);
+  if (uses_reference_sites_ && measurement.is_reported && measurement.sites.has_recovered_site)
+    return start_relapse_test(now, measurement);
+  const bool is_loss_at_all_sites = measurement.loss > kCongestionLoss && measurement.sites.is_loss_at_all_sites;
+  all_site_loss_start_ = is_loss_at_all_sites ? std::min(all_site_loss_start_, now) : kNever;
   const bool is_new_loss =
-      passes_uplink && measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
+      (passes_uplink || all_site_loss_start_ <= now - kProbeTime) && measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
   const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);
   if (is_expected ? has_common_loss_ : is_new_loss) {
     settle_time_ = kWindow / 4 + measurement.round_trip;
+    if (!is_limited) uses_reference_sites_ = !passes_uplink;
     return handle_loss(now, measurement);
   }
   if (measurement.common_loss <= kMaxResidualLoss && measurement.demand > DataRate{})
@@ -114,8 +123,9 @@ void UplinkMeter::review_cut(Instant now, const Measurement& measurement) {
     lift_limit();
   } else if (measurement.send_rate < std::min(limit_, measurement.demand) * kMinDeliveryRatio) {
     // The media has ended, or the sites limit their own rates.
+    record_failure(now);
     lift_limit();
-  } else if (measurement.is_reported) {
+  } else if (measurement.is_reported && !uses_reference_sites_) {
     probe_loss_ ? confirm_limit() : start_relapse_test(now, measurement);
   } else if (now - cut_time_ > kMaxRecoveryTime) {
     attribute_loss_to_sites(now);
@@ -123,7 +133,7 @@ void UplinkMeter::review_cut(Instant now, const Measurement& measurement) {
 }
 
 void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement) {
-  candidate_rate_ = limit_;
+  candidate_rate_ = has_common_loss_ ? std::min(limit_, measurement.get_delivery_rate()) * kDrainFactor : limit_;
   limit_ = std::max(limit_, measurement.demand) * kMaxRepairFactor;
   cut_time_ = now;
   settle_time_ = kWindow / 4 + measurement.round_trip;
@@ -132,19 +142,34 @@ void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement
 void UplinkMeter::review_relapse(Instant now, const Measurement& measurement) {
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s without the limit", 100 * measurement.loss,
                 measurement.send_rate.to_mbps());
-  if (has_common_loss_) {
+  if (has_common_loss_ && (!uses_reference_sites_ || measurement.sites.has_relapsed_site)) {
     limit_ = std::exchange(candidate_rate_, {});
     cut_time_ = now;
     settle_time_ = kWindow / 4 + measurement.round_trip;
-    confirm_limit();
+    sites_.forget_recovery();
+    // Other edges may be pausing a reference site that only this one has chosen.
+    const int doubt_count = count_recent_failures(now) + (sites_.has_common_reference() ? 0 : 1);
+    if (!uses_reference_sites_ || ++pass_count_ > doubt_count) confirm_limit();
   } else if (now - cut_time_ > kMaxRelapseTime) {
+    record_failure(now);
     lift_limit();
   }
 }
 
+int UplinkMeter::count_recent_failures(Instant now) const {
+  return now - failure_time_ < kFailureMemory ? failure_count_ : 0;
+}
+
+void UplinkMeter::record_failure(Instant now) {
+  if (!uses_reference_sites_) return;
+  failure_count_ = std::min(count_recent_failures(now) + 1, kMaxFailureCount);
+  failure_time_ = now;
+}
+
 void UplinkMeter::confirm_limit() {
   cut_count_ = 0;
-  foreign_loss_expiry_ = kLongAgo;
+  uses_reference_sites_ = false;
+  foreign_loss_expiry_ = failure_time_ = kLongAgo;
   confirmed_rate_ = limit_;
   ++confirmation_count_;
 }
@@ -176,6 +201,7 @@ void UplinkMeter::handle_loss(Instant now, const Measurement& measurement) {
 void UplinkMeter::attribute_loss_to_sites(Instant now) {
   foreign_loss_memory_ =
       has_recent_foreign_loss(now) ? std::min(2 * foreign_loss_memory_, kMaxForeignLossMemory) : kMinForeignLossMemory;
+  record_failure(now);
   foreign_loss_ = max_loss_;
   foreign_loss_expiry_ = now + foreign_loss_memory_;
   lift_limit();
@@ -198,7 +224,8 @@ bool UplinkMeter::has_recent_foreign_loss(Instant now) const {
 void UplinkMeter::lift_limit() {
   if (cut_count_ > 0) settle_time_ = kWindow;
   limit_ = kUnlimitedRate;
-  cut_count_ = 0;
+  cut_count_ = pass_count_ = 0;
+  uses_reference_sites_ = false;
   confirmed_rate_ = candidate_rate_ = {};
 }
 

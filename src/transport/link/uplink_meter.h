@@ -33,6 +33,10 @@ struct UplinkSample {
 // policer, so it also needs loss on its probes to a gateway. An experiment then limits the output to the rate that
 // arrives, which ends the loss of a full uplink, and no random loss. A relay without probes also lifts the limit once,
 // and needs the loss to return. Afterwards the limit rises again, quickly while subscriptions wait for it.
+//
+// The probes do not pass a cap on only the traffic to the sites. So if they arrive while nearly all sites lose packets,
+// an edge keeps sending the reference sites their whole rate, and changes only what the others get. Under the limit, a
+// reference site must receive its feeds in full, and without it the site's loss must return. No policer does both.
 class UplinkMeter {
  public:
   // `samples` has the latest one of each worker.
@@ -50,6 +54,10 @@ class UplinkMeter {
   bool is_experiment() const { return !is_confirmed() && (limit_ < kUnlimitedRate || settle_time_ > 0s); }
   // True from the first sign of a full uplink, which may be too weak for an experiment.
   bool has_common_loss() const { return has_common_loss_; }
+  // As in SiteLossTracker, during an experiment with reference sites.
+  std::optional<uint64_t> find_last_reference_site() const {
+    return uses_reference_sites_ ? std::optional(sites_.get_last_reference_site()) : std::nullopt;
+  }
   // When the limit was last lowered.
   Instant get_cut_time() const { return cut_time_; }
   // Changes whenever loss has turned out to be the uplink's.
@@ -61,6 +69,7 @@ class UplinkMeter {
     DataRate demand;
     double loss = 0;           // Without the weak sites.
     double common_loss = 0;    // The part that most sites share.
+    SiteLossTracker::Summary sites;
     bool is_lasting = false;   // An interruption is reported all at once.
     bool is_reported = false;  // The reports cover most of what was sent.
     bool has_waiting_subscriptions = false;
@@ -75,6 +84,8 @@ class UplinkMeter {
   void start_relapse_test(Instant now, const Measurement& measurement);
   void review_relapse(Instant now, const Measurement& measurement);
   void confirm_limit();
+  int count_recent_failures(Instant now) const;
+  void record_failure(Instant now);
   void review_cut(Instant now, const Measurement& measurement);
   void attribute_loss_to_sites(Instant now);
   void raise_limit(Instant now, Duration elapsed, const Measurement& measurement);
@@ -89,7 +100,10 @@ class UplinkMeter {
   bool has_common_loss_ = false;
   bool needs_probes_ = false;
   std::optional<double> probe_loss_;
+  Instant all_site_loss_start_ = kNever;
   // In the current experiment.
+  bool uses_reference_sites_ = false;
+  int pass_count_ = 0;  // Recoveries of a reference site with a relapse.
   double max_loss_ = 0;
   DataRate delivery_rate_;  // After the previous cut. 0 if that is unknown.
   int cut_count_ = 0;
@@ -100,6 +114,10 @@ class UplinkMeter {
   std::array<DataRate, 2> loss_free_rates_{kUnlimitedRate, kUnlimitedRate};
   DataRate confirmed_rate_;  // The limit that last ended the loss.
   uint64_t confirmation_count_ = 0;
+  // A last mile's load varies by itself, so one of many tests of reference sites passes by chance. Each experiment that
+  // has failed recently makes the next one repeat its test once more.
+  int failure_count_ = 0;
+  Instant failure_time_ = kLongAgo;
   double foreign_loss_ = 0;  // That an experiment has not ended.
   Duration foreign_loss_memory_{};
   Instant foreign_loss_expiry_ = kLongAgo;

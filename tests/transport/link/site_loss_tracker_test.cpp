@@ -44,6 +44,26 @@ TEST_F(SiteLossTrackerTest, UnevenLossStartsNoExperimentButDoesNotEndOne) {
   EXPECT_NEAR(run_windows(10, losses).common_loss, 0.2, 1e-9);
 }
 
+TEST_F(SiteLossTrackerTest, ASiteRecoversOnlyWithTheWholeRateOfAllOfItsLinks) {
+  run_windows(1, {0.5, 0.5, 0.5, 0.5});
+  const LinkLoss served{.sent_packets = 100, .reported_packets = 100, .delivered_bytes = 1150, .required_bytes = 1000};
+  const LinkLoss paused{.required_bytes = 1000};
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{served, paused}, true).has_recovered_site);
+  EXPECT_TRUE(tracker_.update(now_ += 200ms, std::vector{served, served}, true).has_recovered_site);
+  is_experiment_ = true;
+  EXPECT_FALSE(run_windows(1, {0, 0.5, 0.5, 0.5}).has_relapsed_site);
+  EXPECT_TRUE(run_windows(1, {0.5, 0, 0, 0}).has_relapsed_site);
+}
+
+TEST_F(SiteLossTrackerTest, ASiteThatLimitsItsOwnRateDoesNotRecover) {
+  run_windows(1, {0.5, 0.5, 0.5, 0.5});
+  LinkLoss link{.sent_packets = 100, .reported_packets = 100, .is_limited = true};
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
+  link.is_limited = false;
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
+  EXPECT_TRUE(tracker_.update(now_ += 3s, std::vector{link}, true).has_recovered_site);
+}
+
 TEST_F(SiteLossTrackerTest, LossAtEverySiteCountsAgainAtWeakSites) {
   run_windows(20, {0, 0, 0.2, 0.2, 0.2});
   EXPECT_NEAR(run_windows(5, {0.4, 0.4, 0.4, 0.4, 0.4}).common_loss, 0.4, 1e-9);
