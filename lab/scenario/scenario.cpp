@@ -36,6 +36,10 @@ Topology parse_topology(TomlValue table) {
   if (const auto value = table["media_cost_factor"]) topology.media_cost_factor = value.get_number(1, 10'000);
   if (const auto value = table["client_cost_factor"]) topology.client_cost_factor = value.get_number(1, 10'000);
   if (const auto value = table["shared_cores"]) topology.shared_cores = value.get_number(kMinCores, kMaxCores);
+  if (const auto value = table["preempted_edges"]) {
+    topology.has_preempted_edges = value.get_bool();
+    if (!topology.shared_cores) value.reject("needs shared_cores");
+  }
   if (const auto value = table["site_cores"]) topology.site_cores = value.get_number(kMinCores, kMaxCores);
   if (const auto value = table["venue_cores"]) topology.venue_cores = value.get_number(kMinCores, kMaxCores);
   if (const auto value = table["socket_buffer_kib"])

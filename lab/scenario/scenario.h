@@ -73,6 +73,7 @@ struct Topology {
   double client_cost_factor = 1;  // The same for publishers and subscribers.
   // Unset: each thread has a core of its own.
   std::optional<double> shared_cores;  // For all nodes together.
+  bool has_preempted_edges = false;    // Only edges wait for the shared cores. Subscribers use them too.
   std::optional<double> site_cores;    // For each site.
   std::optional<double> venue_cores;   // For the publishers of each venue, and as many for its standbys.
   size_t socket_buffer_bytes = kSimulatedSocketBufferBytes;

@@ -23,6 +23,13 @@ void CorePool::steal_cores(Duration now, Duration end) {
   steal_end_time_ = std::max(steal_end_time_, end);
 }
 
+void CorePool::run_priority_work(Duration now, Duration interval) {
+  constexpr double kMaxPriorityShare = 0.85;
+  const Duration work = std::min(priority_work_, scale_duration(interval, kMaxPriorityShare * core_count_));
+  priority_work_ -= work;
+  steal_cores(now, std::max(now, steal_end_time_) + scale_duration(work, 1 / core_count_));
+}
+
 Duration CorePool::predict_end_time(Duration now, const Thread& thread) {
   advance_time(now);
   if (thread.runnable_since == kForever) return -kForever;

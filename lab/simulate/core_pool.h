@@ -21,6 +21,10 @@ class CorePool {
   explicit CorePool(double core_count) : core_count_(core_count) {}
 
   void add_work(Duration now, Thread& thread, Duration cpu_time);
+  // Work of a higher priority, which takes the cores in the following calls of run_priority_work.
+  void add_priority_work(Duration cpu_time) { priority_work_ += cpu_time; }
+  // Call it every `interval`. The other threads keep a small share of that time.
+  void run_priority_work(Duration now, Duration interval);
   // The hypervisor runs no thread before `end`.
   void steal_cores(Duration now, Duration end);
   // When the thread's work will be complete if the number of runnable threads stays as it is. -kForever if it has none.
@@ -45,6 +49,7 @@ class CorePool {
   double service_time_ = 0;  // The CPU time of a thread that is always runnable.
   double used_time_ = 0;
   Duration stolen_time_{};
+  Duration priority_work_{};
   std::multimap<double, Thread*> runnable_threads_;  // By end_service.
 };
 

@@ -11,7 +11,7 @@ std::shared_ptr<CorePool> create_cores(std::optional<double> core_count) {
 
 bool has_client_cpus(const Plan& plan) {
   const Topology& topology = plan.scenario.topology;
-  return topology.client_cost_factor != 1 || topology.site_cores || topology.venue_cores ||
+  return topology.has_preempted_edges || topology.client_cost_factor != 1 || topology.site_cores || topology.venue_cores ||
          std::ranges::any_of(plan.events,
                              [](const PlannedEvent& event) { return event.limits_cpu() && event.nodes.empty(); });
 }
@@ -22,7 +22,26 @@ Processors::Processors(const Plan& plan, SimulatedCluster& cluster)
     : plan_(plan),
       cluster_(cluster),
       has_client_cpus_(has_client_cpus(plan)),
-      shared_cores_(create_cores(plan.scenario.topology.shared_cores)) {}
+      shared_cores_(create_cores(plan.scenario.topology.shared_cores)) {
+  if (plan.scenario.topology.has_preempted_edges) schedule_priority_work(cluster.get_now());
+}
+
+void Processors::schedule_priority_work(Duration time) {
+  constexpr Duration kInterval = 4ms;
+  cluster_.schedule_task(time, [this, time, kInterval] {
+    shared_cores_->run_priority_work(time, kInterval);
+    schedule_priority_work(time + kInterval);
+  });
+}
+
+ProcessCpu Processors::create_shared_host_cpu(Host host) {
+  const bool is_node = host.kind == Host::Kind::kNode;
+  if (is_node && plan_.nodes[host.index].role == Role::kEdge)
+    return {get_shared_host_relay_costs(Role::kEdge), shared_cores_};
+  ProcessCpu cpu(is_node ? get_shared_host_relay_costs(plan_.nodes[host.index].role) : get_load_generator_costs());
+  if (host.kind != Host::Kind::kPublisher) cpu.set_preempted_cores(*shared_cores_);
+  return cpu;
+}
 
 ProcessCpu& Processors::get_cpu(Host host) {
   host = get_process_host(plan_, host);
@@ -32,6 +51,7 @@ ProcessCpu& Processors::get_cpu(Host host) {
 
 ProcessCpu Processors::create_cpu(Host host) {
   const Topology& topology = plan_.scenario.topology;
+  if (topology.has_preempted_edges) return create_shared_host_cpu(host);
   if (host.kind == Host::Kind::kNode)
     return {get_relay_costs(plan_.nodes[host.index].role, topology.media_cost_factor), shared_cores_};
   const OperationCosts costs = get_client_costs(topology.client_cost_factor);

@@ -26,6 +26,8 @@ class Processors {
 
  private:
   ProcessCpu create_cpu(Host host);
+  ProcessCpu create_shared_host_cpu(Host host);
+  void schedule_priority_work(Duration time);
   void schedule_steal(CorePool& cores, const PlannedEvent& event, Duration period_start, Random random);
 
   const Plan& plan_;
