@@ -62,7 +62,7 @@ RetryBudget& EdgePool::get_retry_budget(Instant now, const std::string& edge) {
 
 void EdgePool::move_to_front(EdgeSession& session) { std::rotate(sessions_.data(), &session, &session + 1); }
 
-void EdgePool::add_candidates(std::vector<NodeContact> edges) {
+void EdgePool::insert_candidates(std::vector<NodeContact> edges, Origin origin) {
   for (auto edge = edges.rbegin(); edge != edges.rend(); ++edge) {
     if (edge->addresses.empty() || edge->addresses.size() > kMaxPaths) continue;
     for (EdgeSession& session : sessions_) {
@@ -72,8 +72,17 @@ void EdgePool::add_candidates(std::vector<NodeContact> edges) {
       session.has_moved = true;
     }
     if (has_session(edge->name)) continue;
-    std::erase_if(candidates_, [&](const Candidate& candidate) { return candidate.contact.name == edge->name; });
-    candidates_.insert(candidates_.begin(), {std::move(*edge)});
+    const auto is_same = [&](const Candidate& candidate) { return candidate.contact.name == edge->name; };
+    const auto previous = std::ranges::find_if(candidates_, is_same);
+    const bool was_placed = previous != candidates_.end() && previous->is_placed;
+    if (was_placed && origin == Origin::kRoutine) {
+      previous->contact = std::move(*edge);
+      continue;
+    }
+    std::erase_if(candidates_, is_same);
+    const auto position =
+        origin == Origin::kRoutine ? std::ranges::find(candidates_, false, &Candidate::is_placed) : candidates_.begin();
+    candidates_.insert(position, {.contact = std::move(*edge), .is_placed = was_placed || origin == Origin::kPlaced});
     if (candidates_.size() > kMaxCandidates) candidates_.pop_back();
   }
 }
@@ -108,7 +117,6 @@ void EdgePool::dial_candidate(Instant now, bool includes_failed, DialStage stage
   sessions_.push_back(
       {contact, is_probe ? host_.probe_edge(now, contact) : host_.connect(now, contact, Role::kEdge), now, stage});
   candidates_.erase(candidate);
-  ++dial_count_;
 }
 
 void EdgePool::dial_vacancy(Instant now) {
@@ -242,8 +250,7 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   if (reply.is_replaced && std::ranges::count(sessions_, ClaimKind::kMove, &EdgeSession::kind) == 0)
     session.generation = 0;
   session.send_time = now + random.draw_duration(interval * 3 / 4, interval);
-  // The first standby is the directory's choice, which it shares with other subscribers of the feed.
-  if (dial_count_ > 1 || is_unwelcome || candidates_.empty()) add_candidates(std::move(reply.edges));
+  insert_candidates(std::move(reply.edges), is_unwelcome ? Origin::kRecommended : Origin::kRoutine);
   if (!reply.ticket.empty() && reply.ticket != ticket_) {
     ticket_ = std::move(reply.ticket);
     ticket_expiry_ = reply.ticket_expiry;

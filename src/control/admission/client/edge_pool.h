@@ -86,7 +86,10 @@ class EdgePool {
   void move_to_front(EdgeSession& session);
 
   // Puts `edges` before the remembered candidates.
-  void add_candidates(std::vector<NodeContact> edges);
+  void add_candidates(std::vector<NodeContact> edges) { insert_candidates(std::move(edges), Origin::kRecommended); }
+  // The same for the edges of a placement. They are chosen for the feed, and come with tickets that spare both ends a
+  // certificate handshake, so an edge's routine alternatives do not displace them.
+  void add_placed_candidates(std::vector<NodeContact> edges) { insert_candidates(std::move(edges), Origin::kPlaced); }
   // With `includes_failed`, an edge whose last session failed counts too.
   bool has_candidate(Instant now, bool includes_failed) const;
   // Dials the best candidate, if there is one.
@@ -127,12 +130,16 @@ class EdgePool {
   bool has_spare_time() const;
 
  private:
+  enum class Origin : uint8_t { kPlaced, kRecommended, kRoutine };
+
   struct Candidate {
     NodeContact contact;
     Instant failure_time = kLongAgo;
+    bool is_placed = false;
   };
 
   bool has_session(const std::string& name) const;
+  void insert_candidates(std::vector<NodeContact> edges, Origin origin);
   void add_failed_candidate(Instant now, NodeContact contact);
   std::vector<Candidate>::const_iterator find_candidate(Instant now, bool includes_failed) const;
   void update_suspension(Instant now, const EdgeSession& session, const ClaimReply& reply);
@@ -154,7 +161,6 @@ class EdgePool {
   std::vector<EdgeSession> sessions_;
   std::vector<Candidate> candidates_;  // Best first.
   std::vector<NodeContact> vacancies_;
-  uint64_t dial_count_ = 0;
   uint32_t last_generation_ = 0;
 };
 
