@@ -41,6 +41,8 @@ class Suspension final : public ReleaseListener {
   Instant get_first_slot() const { return is_stopped_ && !has_begun() ? resume_slot_ : kLongAgo; }
   // Stops delivery at `first_missing_slot` between begin and end. Returns the next deadline.
   Instant poll(Instant now, Instant first_missing_slot);
+  // Reports the gap of the current suspension so far. Call it when the subscription ends.
+  void report_gap(Instant now);
 
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
@@ -60,7 +62,6 @@ class Suspension final : public ReleaseListener {
   void stop_delivery(Instant now);
   Instant report_changed_reason(Instant now);
   void extend_gap(EpochId epoch, SequenceRange range);
-  void report_gap(Instant now);
   void report_signal(Instant now, bool has_signal);
 
   SuspensionListener& listener_;
