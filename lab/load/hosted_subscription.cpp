@@ -109,6 +109,7 @@ void HostedSubscription::set_stalled(bool is_stalled) {
 }
 
 void HostedSubscription::finish(Instant now) {
+  if (is_running()) subscriber_->close();
   outputs_.finish(context_.clock.to_scenario_time(now));
   update_admission();
 }

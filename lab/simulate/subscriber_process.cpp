@@ -32,9 +32,9 @@ void SubscriberProcess::add_event(size_t subscription_index, const PlannedEvent&
 
 void SubscriberProcess::leave() {
   if (!subscriber_) return;
-  outputs_.finish(machine_.get_now());
   machine_.enter();
   if (!machine_.is_paused()) subscriber_->close();
+  outputs_.finish(machine_.get_now());
   subscriber_.reset();
   machine_.close_sockets();
 }

@@ -10,6 +10,8 @@ namespace {
 
 // A subscription that moves between edges passes through other reasons.
 constexpr Duration kReasonSettleTime = 1s;
+// A feed without a packet for this long has ended or pauses.
+constexpr Duration kGapSettleTime = 1s;
 
 }  // namespace
 
@@ -26,7 +28,12 @@ void Suspension::end(Instant first_slot, bool has_margin) {
 }
 
 Instant Suspension::poll(Instant now, Instant first_missing_slot) {
-  if (!has_begun()) return kNever;
+  if (!has_begun()) {
+    const Instant report_time = gap_ ? std::max(gap_time_, resume_slot_) + kGapSettleTime : kNever;
+    if (now < report_time) return report_time;
+    report_gap(now);
+    return kNever;
+  }
   if (is_stopped_) return report_changed_reason(now);
   if (first_missing_slot > now) return first_missing_slot;
   stop_delivery(now);
@@ -41,7 +48,7 @@ void Suspension::on_release(Instant now, Instant deadline, std::span<const Packe
     const auto is_start = [&](const Packet* packet) { return may_resume && packet->get_header().is_keyframe; };
     const auto skipped_count = static_cast<size_t>(std::ranges::find_if(packets, is_start) - packets.begin());
     const PacketHeader& first = packets.front()->get_header();
-    extend_gap(first.epoch, {first.sequence, first.sequence + skipped_count});
+    extend_gap(now, first.epoch, {first.sequence, first.sequence + skipped_count});
     packets = packets.subspan(skipped_count);
     if (packets.empty()) return;
     deadline += packets.front()->get_header().timestamp - first.timestamp;
@@ -56,7 +63,7 @@ void Suspension::on_release(Instant now, Instant deadline, std::span<const Packe
 
 void Suspension::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   if (now < resume_slot_ || is_catching_up_) stop_delivery(now);
-  if (is_stopped_) return extend_gap(epoch, range);
+  if (is_stopped_) return extend_gap(now, epoch, range);
   has_started_ = true;
   listener_.on_gap(now, epoch, range);
 }
@@ -93,8 +100,10 @@ Instant Suspension::report_changed_reason(Instant now) {
 }
 
 // Nothing is owed before the first release or gap.
-void Suspension::extend_gap(EpochId epoch, SequenceRange range) {
-  if (has_started_ && range.get_size() > 0) gap_ = {epoch, {gap_ ? gap_->range.begin : range.begin, range.end}};
+void Suspension::extend_gap(Instant now, EpochId epoch, SequenceRange range) {
+  if (!has_started_ || range.is_empty()) return;
+  gap_ = {epoch, {gap_ ? gap_->range.begin : range.begin, range.end}};
+  gap_time_ = now;
 }
 
 void Suspension::report_gap(Instant now) {

@@ -39,7 +39,8 @@ class Suspension final : public ReleaseListener {
   bool is_active() const { return is_stopped_ && has_begun(); }
   // Packets with earlier slots would not be released.
   Instant get_first_slot() const { return is_stopped_ && !has_begun() ? resume_slot_ : kLongAgo; }
-  // Stops delivery at `first_missing_slot` between begin and end. Returns the next deadline.
+  // Stops delivery at `first_missing_slot` between begin and end. After end, it reports a gap that no keyframe follows.
+  // Returns the next deadline.
   Instant poll(Instant now, Instant first_missing_slot);
   // Reports the gap of the current suspension so far. Call it when the subscription ends.
   void report_gap(Instant now);
@@ -61,7 +62,7 @@ class Suspension final : public ReleaseListener {
   bool has_begun() const { return resume_slot_ == kNever; }
   void stop_delivery(Instant now);
   Instant report_changed_reason(Instant now);
-  void extend_gap(EpochId epoch, SequenceRange range);
+  void extend_gap(Instant now, EpochId epoch, SequenceRange range);
   void report_signal(Instant now, bool has_signal);
 
   SuspensionListener& listener_;
@@ -73,6 +74,7 @@ class Suspension final : public ReleaseListener {
   bool has_started_ = false;  // With a release or a gap.
   bool has_signal_ = true;  // As last reported.
   std::optional<Gap> gap_;
+  Instant gap_time_;  // When `gap_` last grew.
   std::string reason_;
   std::string reported_reason_;
   Instant reason_change_time_ = kNever;  // Since when reason_ has differed from reported_reason_.
