@@ -27,6 +27,7 @@ struct LinkPolicy {
   bool suppresses_reports = true;
   bool is_last_hop = false;
   bool is_first_hop = false;
+  bool is_ingest = false;
 };
 
 class PathSet {
