@@ -259,6 +259,26 @@ TEST(Saving, ABacklogGrowsSlowlyOnlyAfterALagThatItMayHaveCaused) {
   EXPECT_LT(measure_limit_growth(5s), 1.5);
 }
 
+TEST(Saving, ALagOfTheLivePathDuringAnOutageDoesNotSlowTheBacklog) {
+  BacklogLimiter::Sample sample{.has_backlog = true, .live_lag = 900ms, .input_rate = DataRate::from_mbps(1)};
+  BacklogLimiter limiter;
+  limiter.update(Instant{1h}, sample);
+  sample.has_archives = true;
+  sample.live_lag = 200ms;
+  for (Duration time = 250ms; time <= 3s; time += 250ms) {
+    sample.send_rate = limiter.get_rate_limit();
+    limiter.update(Instant{1h} + time, sample);
+  }
+  EXPECT_GT(limiter.get_rate_limit(), sample.input_rate * 4);
+}
+
+TEST(Saving, FetchesWaitForALateLivePathBeforeThereIsABacklog) {
+  BacklogLimiter limiter;
+  limiter.update(Instant{1h}, {.has_archives = true, .live_lag = 1s, .input_rate = DataRate::from_mbps(1)});
+  EXPECT_TRUE(limiter.is_paused());
+  EXPECT_FALSE(limiter.limits_recent_packets());
+}
+
 // An open bug: for 15 s, the limiter assumes that the backlog has made the live path late.
 TEST(Saving, ABacklogResumesWithinFiveSecondsBesideALivePathThatStaysLate) {
   const BacklogLimiter::Sample sample{

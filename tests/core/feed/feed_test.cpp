@@ -40,6 +40,16 @@ TEST(FeedTest, BoundsTheIndexesOfEpochsWhoseSequenceNumbersJump) {
   EXPECT_EQ(capacity, 3 * PacketRing::kMaxSpan);
 }
 
+// The first two packets of a burst of 5,000 have arrived.
+TEST(FeedTest, PacesABurstSoThatItFitsIntoTheDelay) {
+  Feed feed("feed", {2500ms, DataRate::from_mbps(0.2)});
+  merge_test_heartbeat(feed, EpochId{1}, 1ns, 0);
+  for (Sequence sequence = 0; sequence < 2; ++sequence) feed.insert({}, *make_test_packet(EpochId{1}, sequence, 1ms));
+  merge_test_heartbeat(feed, EpochId{1}, 2ms, 5000);
+  const Epoch& epoch = *feed.find_epoch(EpochId{1});
+  EXPECT_GT((epoch.get_wire_rate() * 2).get_bytes(2500ms), 5000 * epoch.get_mean_wire_size());
+}
+
 TEST(EpochHistoryTest, KeepsTheLongestRangeUnlessACutHasTruncatedIt) {
   EpochHistory history;
   const auto add_end = [&](Sequence end, bool is_truncated) {

@@ -95,5 +95,26 @@ TEST_F(SuspensionTest, IsReportedAtTheFirstEmptySlotAndOwesNothingBeforeTheFirst
   EXPECT_THAT(events_, ElementsAre("suspended uplink_saturated", "lost", "resumed", "restored", "release 3"));
 }
 
+TEST_F(SuspensionTest, ReportsItsGapAfterAStreamThatBeganWithAGap) {
+  suspension_.on_gap(Instant{1s}, kEpoch, {0, 2});
+  suspension_.begin("cpu_saturated");
+  suspension_.on_gap(Instant{2s}, kEpoch, {2, 10});
+  suspension_.end(Instant{3s}, true);
+  release_pair(4s, 10, true);
+  EXPECT_THAT(events_,
+              ElementsAre("gap 0-2", "suspended cpu_saturated", "lost", "gap 2-11", "resumed", "restored", "release 11"));
+}
+
+TEST_F(SuspensionTest, ReportsItsGapWhenTheFeedHasEndedMeanwhile) {
+  release_pair(1s, 0);
+  suspension_.begin("cpu_saturated");
+  suspension_.on_gap(Instant{2s}, kEpoch, {2, 10});
+  suspension_.end(Instant{3s}, true);
+  suspension_.on_gap(Instant{3500ms}, kEpoch, {10, 20});
+  EXPECT_EQ(suspension_.poll(Instant{4s}, kNever), Instant{4500ms});
+  EXPECT_EQ(suspension_.poll(Instant{4500ms}, kNever), kNever);
+  EXPECT_THAT(events_, ElementsAre("release 0", "release 1", "suspended cpu_saturated", "lost", "gap 2-20"));
+}
+
 }  // namespace
 }  // namespace feedrelay
