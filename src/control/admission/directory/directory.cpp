@@ -9,6 +9,7 @@
 #include "control/admission/directory/active_edges.h"
 #include "control/admission/directory/admission_pacer.h"
 #include "control/admission/directory/claim_ledger.h"
+#include "control/admission/directory/feed_popularity.h"
 #include "control/admission/directory/placement.h"
 #include "control/admission/directory/report_schedule.h"
 #include "control/admission/directory/void_ticket_replicas.h"
@@ -423,11 +424,12 @@ class Directory final : public RelayAdmissionService {
       schedule_.expect_report(*edge, now + kPlacementLifetime);
       totals_.placed_load += client.bitrate;
       pacer_.record_placement();
+      popularity_.record_placement(query.feed);
       client.placement_time = now;
     }
     query.excluded_edges = {};
     client.reply = {};
-    client.reply.edges = draw_standby_edges(region_, *edge, query, kPlacedEdgeCount - 1, random_);
+    client.reply.edges = draw_standby_edges(region_, *edge, popularity_.estimate_load(*edge, query.feed), query, kPlacedEdgeCount - 1, random_);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
     waiting_list_.remove_request(client.peer);
@@ -525,6 +527,7 @@ class Directory final : public RelayAdmissionService {
   RelayAdmissionHost& host_;
   RegionClock clock_;
   Random random_;
+  FeedPopularity popularity_;
   std::shared_ptr<const NetworkConfig> config_;
   std::map<FeedKey, DataRate> bitrates_;
   RegionView region_;

@@ -15,8 +15,8 @@ constexpr double kToleratedImbalance = 1.1;
 constexpr double kToleratedSubscriptions = 2 * kFeedCost;
 // Of an edge's load, for catching up. A request may wait for room only while the edge lacks this reserve.
 constexpr double kCpuReserveFraction = 0.25;
-// Of a standby's room, for the subscribers of one feed. Those of the failed edge's other feeds may need the rest.
-constexpr double kStandbyRoomFraction = 0.5;
+// Of a standby's uplink, for the subscribers of one copy of a feed. A full region has this much room on each edge.
+constexpr double kMaxStandbyGroupFill = kRoundedMaxFill - kBudgetFill;
 constexpr size_t kSampledEdgeCount = 16;
 constexpr double kMinRelativeRoom = 0.25;
 // Of each of the two kinds.
@@ -204,7 +204,7 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
   return denial;
 }
 
-std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary,
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary, DataRate copy_load,
                                             const PlacementQuery& query, size_t count, Random& random) {
   struct Candidate {
     bool is_draining;
@@ -225,15 +225,12 @@ std::vector<NodeContact> draw_standby_edges(const RegionView& region, const Edge
                           get_edge_order_key(edge.contact.name, query.feed) - primary_key, &edge});
   }
   std::ranges::sort(candidates);
-  // Reports have no count for each feed, so the copy is taken to have the edge's mean number of subscribers.
-  double copy_load =
-      (primary.get_load() * (query.bitrate / std::max(primary.report.feed_load, query.bitrate))).bytes_per_second;
   std::vector<const EdgeView*> group;
   for (const Candidate& candidate : candidates) {
-    const bool is_needed = !candidate.lacks_room && (copy_load > 0 || !candidate.lacks_feed);
+    const bool is_needed = !candidate.lacks_room && (copy_load > DataRate{} || !candidate.lacks_feed);
     if (!group.empty() && (candidate.is_draining || !(is_needed || candidates.front().lacks_room))) break;
     group.push_back(candidate.edge);
-    copy_load -= get_room(*candidate.edge, query) * kStandbyRoomFraction;
+    copy_load = copy_load - std::min(DataRate{get_room(*candidate.edge, query)}, candidate.edge->report.uplink_rate * kMaxStandbyGroupFill);
   }
   std::vector<NodeContact> contacts = draw_by_room(group, query, count, random.draw_bits());
   for (size_t index = group.size(); index < std::min(count, candidates.size()); ++index)

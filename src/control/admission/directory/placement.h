@@ -30,8 +30,8 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
 
 // Up to `count` standbys for a subscriber of `primary`, such that the failure of `primary` does not multiply the copies
 // of the feed. They are drawn by room from the edges that carry the feed, and from as many of those that follow
-// `primary` in the feed's order as its subscribers need. Every gateway has the same order.
-std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary,
+// `primary` in the feed's order as `copy_load`, that of its subscribers there, needs. Every gateway has the same order.
+std::vector<NodeContact> draw_standby_edges(const RegionView& region, const EdgeView& primary, DataRate copy_load,
                                             const PlacementQuery& query, size_t count, Random& random);
 // Draws independently and in constant time, from a sample of the edges, and without those that have much less room than
 // the others.
