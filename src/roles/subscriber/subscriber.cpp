@@ -176,6 +176,7 @@ class Subscriber::State final : public SubscriberHost {
   }
 
   void close() {
+    if (!is_closed_ && !is_refused_) suspension_.report_gap(poll_time_);
     if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
     is_closed_ = true;
     send_final_report();
@@ -362,6 +363,7 @@ class Subscriber::State final : public SubscriberHost {
     if (verdict.is_final_refusal() || has_window_ended_) {
       is_refused_ = true;
       listener_.write_released_packets(now);
+      suspension_.report_gap(now);
       reporter_.discard_spans_after_rejection();
       send_final_report();
     }
@@ -557,7 +559,7 @@ class Subscriber::State final : public SubscriberHost {
       const Duration margin = was_shed_by_site_ ? site_->get_decision().resume_slack : get_join_margin();
       suspension_.end(is_feed_shed_ ? now : now + margin,
                       feed_.get_first_missing_slot(now) - now > feed_.get_arrival_margin() * 2 / 3);
-      return kNever;
+      return suspension_.poll(now, kNever);
     }
     suspension_.begin(reason);
     return suspension_.poll(now,
