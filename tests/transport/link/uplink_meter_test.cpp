@@ -21,7 +21,9 @@ class UplinkMeterTest : public testing::Test {
       sample_.lost_packets += send_rate.get_bytes(100ms) / 1400 * loss_;
       sample_.links.clear();
       for (uint64_t index = 0; index < 40; ++index) {
-        const double loss = index < lossy_link_count_ ? loss_ : other_loss_;
+        const std::optional<uint64_t> last_reference_site = meter_.find_last_reference_site();
+        const bool is_policed = has_policers_ && last_reference_site && index <= *last_reference_site;
+        const double loss = is_policed ? 1 - uplink_rate_ / kDemand : index < lossy_link_count_ ? loss_ : other_loss_;
         sample_.links.push_back({std::max(index, first_site_link_count_ - 1), 1000, 1000 * loss, 1000});
       }
       for (uint64_t index = 0; index < unreported_link_count_; ++index) sample_.links.push_back({100 + index, 1000});
@@ -48,6 +50,7 @@ class UplinkMeterTest : public testing::Test {
   uint64_t unreported_link_count_ = 0;  // In addition to the 40.
   bool has_probes_ = false;
   bool is_loss_at_sites_ = false;  // The probes then lose nothing.
+  bool has_policers_ = false;
   double loss_ = 0;
   DataRate min_limit_ = kUnlimitedRate;
 };
@@ -75,9 +78,25 @@ TEST_F(UplinkMeterTest, LossThatTheProbesShareConfirmsTheFirstLimitThatEndsIt) {
   EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.05);
 }
 
-// Policers at all sites together act like an uplink of their total rate.
-TEST_F(UplinkMeterTest, LossThatTheProbesDoNotShareLimitsNothing) {
+TEST_F(UplinkMeterTest, ACapThatTheProbesDoNotPassIsFoundByReferenceSites) {
   has_probes_ = is_loss_at_sites_ = true;
+  uplink_rate_ = kDemand * 0.5;
+  run_for(3s);
+  EXPECT_TRUE(meter_.is_confirmed());
+  EXPECT_NEAR(meter_.get_limit() / uplink_rate_, 1, 0.1);
+}
+
+// They act like an uplink of their total rate, except at a reference site, which is still sent its whole rate.
+TEST_F(UplinkMeterTest, PolicersAtAllSitesConfirmNothing) {
+  has_probes_ = is_loss_at_sites_ = has_policers_ = true;
+  uplink_rate_ = kDemand * 0.5;
+  run_for(60s);
+  EXPECT_EQ(meter_.get_confirmation_count(), 0);
+}
+
+TEST_F(UplinkMeterTest, LossThatTheProbesAndOneSiteInTenDoNotShareLimitsNothing) {
+  has_probes_ = is_loss_at_sites_ = true;
+  lossy_link_count_ = 36;
   uplink_rate_ = kDemand * 0.5;
   run_for(10s);
   EXPECT_TRUE(meter_.needs_probes());

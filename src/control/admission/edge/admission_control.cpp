@@ -628,12 +628,28 @@ class AdmissionControl final : public RelayAdmissionService {
                   [](const auto& entry) { return !entry.second.is_connected && !is_subscribed(entry.second); });
   }
 
+  // Of the primary claims that a gateway has found replaced, and that their subscribers have not given up.
+  DataRate sum_replaced_load() const {
+    DataRate load;
+    if (fences_.is_empty()) return load;
+    for (const auto& [key, client] : subscriptions_) {
+      if (client->held_kind == ClaimKind::kRepair && client->claim.kind == ClaimKind::kPrimary && !client->is_silent)
+        load += get_bitrate(*client);
+    }
+    return load;
+  }
+
   EdgeReport build_report(Instant now) const {
     EdgeReport report{
         0, node_.uplink_rate, load_, feed_load_, subscription_count_, node_.is_draining, shedder_.is_saturated()};
     report.room = shedder_.get_room();
     report.bottleneck = shedder_.get_bottleneck();
     report.silent_load = displacement_order_.get_silent_load();
+    // The claim that has replaced one may itself be stale, as at an edge that resumes. Like a silent subscriber's load,
+    // this one then admits no newcomer and refuses none.
+    const DataRate replaced_load = sum_replaced_load();
+    report.load += replaced_load;
+    report.silent_load += replaced_load;
     report.displacement_steps = displacement_order_.list_steps(max_bitrate_);
     for (const FeedConfig& feed : config_->feeds) {
       if (const auto count = feed_counts_.find(feed.name); count != feed_counts_.end()) {

@@ -23,6 +23,8 @@ class ClaimFences {
     return is_replaced || !has_token ? fence.max_kind : ClaimKind::kPrimary;
   }
 
+  bool is_empty() const { return fences_.empty(); }
+
   void add_fence(Instant now, const ReplacedClaim& claim) {
     Fence& fence = fences_[claim.subscription];
     fence = {claim.generation, claim.max_kind, now + kFenceLifetime, fence.refill_time};
