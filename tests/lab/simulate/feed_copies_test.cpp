@@ -37,7 +37,7 @@ TEST(FeedCopiesTest, ACrashOfEdgesAddsFewCopiesAndFewCertificateHandshakes) {
 // An open bug: each stall moves the edges to a sibling, which opens the feed, and they return only after 15 s.
 TEST(FeedCopiesTest, RecurringStallsOfGatewaysAddFewCopies) {
   const Report simulation = simulate_busy_region(
-      R"({at_s = 9, action = "steal", target = "gateway:*:*", percent = 5, period_ms = 5000, duration_s = 15})");
+      R"({at_s = 9, action = "steal", target = "gateway:*:*", percent = 7, period_ms = 5000, duration_s = 15})");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_copy_growth(simulation, "gateway"), 1.1), "get_copy_growth");
 }
 
