@@ -29,6 +29,8 @@ constexpr Duration kLossMemory = 1s;
 // A full queue may spare this few sites for that long.
 constexpr size_t kSitesPerLossFreeSite = 20;
 constexpr Duration kLimitMemory = 2500ms;
+// One site may recover because its feeds from other edges have yielded.
+constexpr size_t kMinReferenceSiteCount = 2;
 // The keys are hashes, so this selects a quarter of the sites.
 constexpr uint64_t kLastCommonReferenceSite = UINT64_MAX / 4;
 
@@ -100,29 +102,34 @@ void SiteLossTracker::record_links(Instant now, std::span<const LinkLoss> links)
 
 void SiteLossTracker::choose_reference_sites(Instant now) {
   last_reference_site_ = kLastCommonReferenceSite;
-  bool has_lossy_site = false;
+  size_t lossy_count = 0;
   for (auto& [key, site] : sites_) {
     // Path::take_loss_sample omits the heaviest loss.
     site.had_loss = site.service_time == now && !site.is_weak &&
                     (!site.has_evidence(now) || compute_loss(site.current) > kCongestionLoss);
     site.has_recovered = false;
-    if (site.had_loss && !std::exchange(has_lossy_site, true))
+    if (site.had_loss && ++lossy_count <= kMinReferenceSiteCount)
       last_reference_site_ = std::max(last_reference_site_, key);
   }
 }
 
 void SiteLossTracker::review_reference_sites(Instant now, Summary& summary) {
+  size_t recovered_count = 0;
+  size_t relapsed_count = 0;
   for (auto& [key, site] : sites_) {
     if (key > last_reference_site_) break;
     // A site that limits its own rate changes its loss by itself.
     if (!site.has_evidence(now) || !site.had_loss || now - site.limit_time < kLimitMemory) continue;
     if (compute_loss(site.current) > kCongestionLoss) {
-      summary.has_relapsed_site |= site.has_recovered;
+      relapsed_count += site.has_recovered ? 1 : 0;
     } else if (site.current.reported_packets >= std::max(kMinRecoveryPackets, site.current.sent_packets / 2) &&
                site.current.delivered_bytes >= site.current.required_bytes) {
-      summary.has_recovered_site = site.has_recovered = true;
+      site.has_recovered = true;
+      ++recovered_count;
     }
   }
+  summary.has_recovered_sites = recovered_count >= kMinReferenceSiteCount;
+  summary.has_relapsed_sites = relapsed_count >= kMinReferenceSiteCount;
 }
 
 bool SiteLossTracker::has_common_reference() const { return last_reference_site_ == kLastCommonReferenceSite; }

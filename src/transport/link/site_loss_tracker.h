@@ -29,17 +29,17 @@ class SiteLossTracker {
     double common_loss = 0;         // The part that most healthy sites share. 0 if there are too few to tell.
     double healthy_loss_ratio = 1;  // The loss of the healthy sites over that of all sites, at most 1.
     bool is_loss_at_all_sites = false;  // Within the last second, at nearly all that have reported.
-    // In an experiment, a reference site that had loss now receives its feeds' whole rate. No policer below that rate
+    // In an experiment, several reference sites that had loss now receive their feeds' whole rate. No policer below that rate
     // allows it.
-    bool has_recovered_site = false;
-    bool has_relapsed_site = false;  // Such a site has loss again.
+    bool has_recovered_sites = false;
+    bool has_relapsed_sites = false;  // Several such sites have loss again.
   };
 
   // Call once per measurement window, with the links of all workers. While `is_experiment`, the sites keep their
   // classification and need not share the loss evenly: a cut must end the loss at the sites whose loss started it.
   Summary update(Instant now, std::span<const LinkLoss> links, bool is_experiment);
   // An experiment serves the reference sites, those up to this key, in full. They are the same on all edges, so that
-  // no edge relieves a last mile that another one observes. The range grows only if none of them has loss.
+  // no edge relieves a last mile that another one observes. The range grows only if too few of them have loss.
   uint64_t get_last_reference_site() const { return last_reference_site_; }
   bool has_common_reference() const;
   // The reference sites have to recover again before they can relapse.

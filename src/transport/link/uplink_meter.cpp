@@ -89,7 +89,7 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   has_common_loss_ = measurement.loss > kCongestionLoss && (is_limited || passes_uplink) &&
                      (measurement.common_loss > kMaxResidualLoss || (cut_count_ > 0 && !is_confirmed()));
   if (candidate_rate_ > DataRate{}) return review_relapse(now, measurement);
-  if (uses_reference_sites_ && measurement.is_reported && measurement.sites.has_recovered_site)
+  if (uses_reference_sites_ && measurement.is_reported && measurement.sites.has_recovered_sites)
     return start_relapse_test(now, measurement);
   const bool is_loss_at_all_sites = measurement.loss > kCongestionLoss && measurement.sites.is_loss_at_all_sites;
   all_site_loss_start_ = is_loss_at_all_sites ? std::min(all_site_loss_start_, now) : kNever;
@@ -142,7 +142,7 @@ void UplinkMeter::start_relapse_test(Instant now, const Measurement& measurement
 void UplinkMeter::review_relapse(Instant now, const Measurement& measurement) {
   spdlog::debug("the peers lose {:.0f}% of {:.1f} Mbit/s without the limit", 100 * measurement.loss,
                 measurement.send_rate.to_mbps());
-  if (has_common_loss_ && (!uses_reference_sites_ || measurement.sites.has_relapsed_site)) {
+  if (has_common_loss_ && (!uses_reference_sites_ || measurement.sites.has_relapsed_sites)) {
     limit_ = std::exchange(candidate_rate_, {});
     cut_time_ = now;
     settle_time_ = kWindow / 4 + measurement.round_trip;

@@ -35,8 +35,8 @@ struct UplinkSample {
 // and needs the loss to return. Afterwards the limit rises again, quickly while subscriptions wait for it.
 //
 // The probes do not pass a cap on only the traffic to the sites. So if they arrive while nearly all sites lose packets,
-// an edge keeps sending the reference sites their whole rate, and changes only what the others get. Under the limit, a
-// reference site must receive its feeds in full, and without it the site's loss must return. No policer does both.
+// an edge keeps sending the reference sites their whole rate, and changes only what the others get. Under the limit,
+// two reference sites must receive their feeds in full, and without it their loss must return. No policer does both.
 class UplinkMeter {
  public:
   // `samples` has the latest one of each worker.

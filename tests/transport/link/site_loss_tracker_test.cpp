@@ -44,24 +44,32 @@ TEST_F(SiteLossTrackerTest, UnevenLossStartsNoExperimentButDoesNotEndOne) {
   EXPECT_NEAR(run_windows(10, losses).common_loss, 0.2, 1e-9);
 }
 
-TEST_F(SiteLossTrackerTest, ASiteRecoversOnlyWithTheWholeRateOfAllOfItsLinks) {
+// Adds `links` to each of the sites 0 and 1.
+std::vector<LinkLoss> make_two_sites(const std::vector<LinkLoss>& links) {
+  std::vector<LinkLoss> both = links;
+  for (const LinkLoss& link : links) both.emplace_back(link).site = 1;
+  return both;
+}
+
+TEST_F(SiteLossTrackerTest, TwoSitesHaveToRecoverWithTheWholeRateOfAllOfTheirLinks) {
   run_windows(1, {0.5, 0.5, 0.5, 0.5});
   const LinkLoss served{.sent_packets = 100, .reported_packets = 100, .delivered_bytes = 1150, .required_bytes = 1000};
   const LinkLoss paused{.required_bytes = 1000};
-  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{served, paused}, true).has_recovered_site);
-  EXPECT_TRUE(tracker_.update(now_ += 200ms, std::vector{served, served}, true).has_recovered_site);
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, make_two_sites({served, paused}), true).has_recovered_sites);
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{served, served}, true).has_recovered_sites);
+  EXPECT_TRUE(tracker_.update(now_ += 200ms, make_two_sites({served, served}), true).has_recovered_sites);
   is_experiment_ = true;
-  EXPECT_FALSE(run_windows(1, {0, 0.5, 0.5, 0.5}).has_relapsed_site);
-  EXPECT_TRUE(run_windows(1, {0.5, 0, 0, 0}).has_relapsed_site);
+  EXPECT_FALSE(run_windows(1, {0, 0.5, 0.5, 0.5}).has_relapsed_sites);
+  EXPECT_TRUE(run_windows(1, {0.5, 0.5, 0, 0}).has_relapsed_sites);
 }
 
 TEST_F(SiteLossTrackerTest, ASiteThatLimitsItsOwnRateDoesNotRecover) {
   run_windows(1, {0.5, 0.5, 0.5, 0.5});
   LinkLoss link{.sent_packets = 100, .reported_packets = 100, .is_limited = true};
-  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, make_two_sites({link}), true).has_recovered_sites);
   link.is_limited = false;
-  EXPECT_FALSE(tracker_.update(now_ += 200ms, std::vector{link}, true).has_recovered_site);
-  EXPECT_TRUE(tracker_.update(now_ += 3s, std::vector{link}, true).has_recovered_site);
+  EXPECT_FALSE(tracker_.update(now_ += 200ms, make_two_sites({link}), true).has_recovered_sites);
+  EXPECT_TRUE(tracker_.update(now_ += 3s, make_two_sites({link}), true).has_recovered_sites);
 }
 
 TEST_F(SiteLossTrackerTest, LossAtEverySiteCountsAgainAtWeakSites) {
