@@ -148,6 +148,7 @@ class LinkSender {
   Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
   QueueKey queue_key_;
   Instant blocked_time_ = kLongAgo;  // When the kernel last had no room for its batch.
+  Instant blocked_since_ = kNever;  // The first such time in its current backlog.
   Instant enqueue_time_ = kNever;        // Since when it has waited for a turn.
   Instant loss_sample_time_ = kLongAgo;  // The send time up to which loss_ covers the reports.
   Instant loss_sample_receive_time_ = kLongAgo;  // The same on the peer's clock, which leaves out what a queue takes.

@@ -163,7 +163,7 @@ Instant Scheduler::poll(Instant now, Input input) {
   is_running_ = deadline_ == now;
   const bool has_output = !rank_queue_.empty() || !deadline_queue_.empty() || is_advance_pending_;
   meter_.record_poll(now,
-                     is_kernel_limited_ || (has_output && (uplink_bucket_.get_balance() < 0 || blocked_count_ > 0))
+                     has_output && (uplink_bucket_.get_balance() < 0 || blocked_count_ > 0)
                          ? LoadMeter::Backlog::kUplink
                      : has_output || input.is_partial || is_overdue ? LoadMeter::Backlog::kCpu
                                                                     : LoadMeter::Backlog::kNone,
@@ -268,6 +268,7 @@ bool Scheduler::give_turn(Instant now, LinkSender& link, size_t max_packets) {
   } else {
     link.has_backlog_ = link.send_deadline_ != kNever;
   }
+  if (!link.has_backlog_) link.blocked_since_ = kNever;
   schedule_timer(link);
   return has_sent;
 }

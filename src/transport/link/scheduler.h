@@ -170,6 +170,7 @@ class Scheduler {
   void count_blocked_link(Instant now, LinkSender& link) {
     ++blocked_count_;
     link.blocked_time_ = now;
+    link.blocked_since_ = std::min(link.blocked_since_, now);
   }
   void count_fresh_bytes(double bytes) { fresh_bytes_ += bytes; }
   // The trains to all other relays together take at most the rate of one feed, after a burst of one second of that.
@@ -240,8 +241,6 @@ class Scheduler {
   uint64_t sent_bytes_ = 0;
   uint64_t spare_bytes_ = 0;  // See UplinkSample.
   size_t blocked_count_ = 0;  // In the last poll.
-  // The kernel has recently refused the media of most links. They wait for timers, and are in no queue.
-  bool is_kernel_limited_ = false;
   double fresh_bytes_ = 0;
   double received_bytes_ = 0;
   double feed_cost_ = 0;

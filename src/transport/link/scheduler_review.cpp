@@ -67,9 +67,11 @@ void Scheduler::review_outputs(Instant now) {
   // A link is listed once per feed.
   std::ranges::sort(live_links, {}, &LinkSender::id_);
   live_links.erase(std::unique(live_links.begin(), live_links.end()), live_links.end());
-  // One blocked route may have a shaping class of its own.
-  const auto is_blocked = [&](const LinkSender* link) { return now - link->blocked_time_ < get_max_lag(); };
-  is_kernel_limited_ = 2 * std::ranges::count_if(live_links, is_blocked) > std::ssize(live_links);
+  // A burst blocks links briefly, and one route may have a shaping class of its own.
+  const auto is_blocked = [&](const LinkSender* link) {
+    return now - link->blocked_time_ < kReviewInterval * 2 && link->blocked_since_ < now - kReviewInterval * 3;
+  };
+  uplink_sample_.is_kernel_limited = 2 * std::ranges::count_if(live_links, is_blocked) > std::ssize(live_links);
   review_slack(now, live_links, sample);
   sample_loss(live_links);
   for (const std::string& name : unused_feeds) close_output(now, name);
@@ -91,7 +93,7 @@ DataRate Scheduler::measure_input(const absl::flat_hash_set<const Feed*>& unserv
 void Scheduler::review_slack(Instant now, const std::vector<LinkSender*>& links, LoadMeter::Sample sample) {
   std::vector<std::pair<Duration, Duration>> slacks;  // Above the floor, and the floor.
   for (const LinkSender* link : links) {
-    const bool has_media = link->is_queued_ || now - std::max(link->last_batch_time_, link->blocked_time_) < get_max_lag();
+    const bool has_media = link->is_queued_ || now - link->last_batch_time_ < get_max_lag();
     if (is_served(*link) && has_media && link->fresh_slot_ != kNever)
       slacks.emplace_back(link->get_frontier() - link->slack_floor_ - now, link->slack_floor_);
   }

@@ -83,6 +83,13 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   if (std::exchange(settle_time_, 0s) > 0s || elapsed > 3 * kWindow) return;
 
   const Measurement measurement = measure_window(now, starts, samples);
+  if (std::ranges::any_of(samples, &UplinkSample::is_kernel_limited) && measurement.send_rate > DataRate{}) {
+    limit_ = std::min(limit_, measurement.get_delivery_rate() * kDrainFactor);
+    candidate_rate_ = {};
+    cut_time_ = now;
+    settle_time_ = kWindow;
+    return confirm_limit();
+  }
   const bool is_limited = cut_count_ > 0 || is_confirmed();
   const bool passes_uplink = !probe_loss_ || *probe_loss_ > measurement.common_loss * kMinProbeLossRatio;
   needs_probes_ = measurement.loss > kCongestionLoss;

@@ -26,6 +26,7 @@ struct UplinkSample {
   DataRate demand;
   size_t waiting_count = 0;    // Shed subscriptions or feeds, and 1 for a gateway's demand above the limit.
   int lossy_review_count = 0;  // Consecutive reviews with more than ordinary loss.
+  bool is_kernel_limited = false;  // The kernel has kept most links in a backlog for longer than a window.
   std::vector<LinkLoss> links;
 };
 
@@ -33,6 +34,8 @@ struct UplinkSample {
 // policer, so it also needs loss on its probes to a gateway. An experiment then limits the output to the rate that
 // arrives, which ends the loss of a full uplink, and no random loss. A relay without probes also lifts the limit once,
 // and needs the loss to return. Afterwards the limit rises again, quickly while subscriptions wait for it.
+//
+// A kernel that refuses the sends needs no experiment: the limit is the rate that it accepts.
 //
 // The probes do not pass a cap on only the traffic to the sites. So if they arrive while nearly all sites lose packets,
 // an edge keeps sending the reference sites their whole rate, and changes only what the others get. Under the limit,
