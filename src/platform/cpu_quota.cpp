@@ -28,14 +28,20 @@ std::optional<double> read_core_count(const std::filesystem::path& directory) {
 }
 
 // Zero in cgroup v1 if cpuacct is not mounted together with cpu.
+// 0 if cpu.stat lacks `name`.
+int64_t read_statistic(const std::filesystem::path& directory, std::string_view name) {
+  int64_t value = 0;
+  std::ifstream file(directory / "cpu.stat");
+  for (std::string key; file >> key >> value;) {
+    if (key == name) return value;
+  }
+  return 0;
+}
+
 Duration read_cpu_time(const std::filesystem::path& directory) {
   int64_t value = 0;
   if (std::ifstream(directory / "cpuacct.usage") >> value) return Duration{value};
-  std::ifstream file(directory / "cpu.stat");
-  for (std::string key; file >> key >> value;) {
-    if (key == "usage_usec") return std::chrono::microseconds(value);
-  }
-  return {};
+  return std::chrono::microseconds(read_statistic(directory, "usage_usec"));
 }
 
 }  // namespace
@@ -61,6 +67,8 @@ std::optional<CpuQuota> CpuQuota::find(const std::filesystem::path& root) {
   }
   return lowest;
 }
+
+int64_t CpuQuota::read_throttle_count() const { return read_statistic(directory_, "nr_throttled"); }
 
 double CpuQuota::measure_usage(Instant now) {
   const std::optional<double> core_count = read_core_count(directory_);

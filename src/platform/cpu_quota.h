@@ -17,6 +17,8 @@ class CpuQuota {
   // The share of the quota that all processes of the group use, averaged over the recent calls. It follows changes of
   // the quota.
   double measure_usage(Instant now);
+  // The number of periods so far in which the kernel has stopped the group because its quota was used up.
+  int64_t read_throttle_count() const;
 
  private:
   CpuQuota(std::filesystem::path directory, double core_count)

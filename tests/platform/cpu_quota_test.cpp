@@ -43,6 +43,14 @@ TEST_F(CpuQuotaTest, FindsTheVersion1QuotaOfAContainer) {
   EXPECT_EQ(find_core_count(), 1.5);
 }
 
+TEST_F(CpuQuotaTest, CountsThrottledPeriodsWithoutTheAccountingController) {
+  write_file("proc/self/cgroup", "2:cpuacct:/\n1:cpu:/");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "50000");
+  write_file("sys/fs/cgroup/cpu/cpu.stat", "nr_periods 90\nnr_throttled 7\nthrottled_time 1000");
+  EXPECT_EQ(find_quota().value().read_throttle_count(), 7);
+}
+
 TEST_F(CpuQuotaTest, MeasuresTheUsedShareOfAQuotaThatChanges) {
   write_file("proc/self/cgroup", "0::/");
   write_file("sys/fs/cgroup/cpu.max", "200000 100000");
