@@ -38,6 +38,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Telling a full uplink from policed sites](uplink-experiment.md)
 - [Admission by cost, and the reaction to a stall](unmerged-backpressure.md)
 - [The reaction to a stall, not merged](stall-reaction.md)
+- [What sustains the collapse with 1,000 nodes](collapse-at-full-size.md)
 - [Spending the delay before shedding](slack-scheduler.md)
 - [Shedding only the deficit](shedding-at-the-floor.md)
 - [What the protocol does when CPU time runs out](cpu-shortage.md)

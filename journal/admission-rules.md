@@ -146,8 +146,8 @@ An edge that has less than half of the region's mean room below the budget comes
 before that one if its cost is at most its share, and otherwise last.
 
 A gateway counts each of its own placements of the last 400 ms once per gateway in the region, which keeps a burst from
-landing on one edge. Standby edges are drawn at random in proportion to their room. Up to 28 subscriptions of a feed, and at most 5% of an uplink, share their
-first standby, so that a failure opens each feed on few edges.
+landing on one edge. Standby edges are drawn in proportion to their room from the feed's other carriers, and from as many of the primary edge's successors
+in the feed's order as its subscribers need, so that [a failure opens few copies](bugs/failovers-multiply-copies.md).
 
 ## Failover
 

@@ -121,6 +121,8 @@ Two further changes were not kept:
 
 ## Not solved
 
+The first of these has since been [fixed](bugs/shaper-and-egress-cap.md).
+
 - A bottleneck between an edge and all its sites that the way to its gateways does not pass, such as a limit on only the traffic that leaves a data centre, is not measured any more. The edge then sheds nothing, and all its sites have gaps.
   `uplink_mbps` has to name that limit. To the edge it looks exactly like a policer at every site.
 - Loss on the way to every gateway, together with policers at most sites, looks like a full uplink.

@@ -60,6 +60,9 @@ if(NOT FEEDRELAY_SANITIZERS)
 
   # Open bugs that exceed a limit of [expect] with nearly every seed. A fix moves the file to regressions/.
   file(GLOB expected_failure_paths CONFIGURE_DEPENDS lab/simulate/expected_failures/*.toml)
+  foreach(name stall-on-shared-host shared-host-stalls-at-peak)
+    list(APPEND expected_failure_paths ${PROJECT_SOURCE_DIR}/scenarios/shortage/${name}.toml)
+  endforeach()
   foreach(path IN LISTS expected_failure_paths)
     cmake_path(GET path STEM name)
     add_simulation_test(expected_failures/${name} 1 feedrelay-lab simulate ${path})

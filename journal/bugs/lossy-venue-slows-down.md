@@ -1,0 +1,17 @@
+# Under loss a venue's live link slowed down, and saving took its place
+
+**Found by** the run on 255 machines, where a lossy venue's output rose 2.6-fold beside 1.8 million missed packets, and traced by a model-run review.
+
+**Cause.** A lossy path's capacity made up for 70% of its loss. Above 21% of loss that rate shrinks at every step, until the link delivers less than its feed. From 1.5 s of lag on, two archives then fetched every packet too.
+
+**Fix.** A publisher's or ingest's link makes up for all of its loss while it delivers less than 1.25 times its feeds. A healthy policed link never meets that rule. While the live path is late, archives fetch only packets that are 3 s old, as they already did beside a backlog.
+
+`lossy-venue` missed 13,005 of 803,544 packets in six seeds, and now misses none. Behind a policer at 0.8 times the feed, one seed lost 6,377 packets in place of 7,379, and saved within 3.9 s in place of 5.1.
+
+**What failed.** The same rule on the backbone, where it takes the rate from the other gateways that share a narrow path. Two of four seeds of `flapping-gateway-on-narrow-paths` failed with it, and one without.
+
+**Cost.** Behind a policer below 1.25 times its feeds, a live link sends up to 2.2 times the policer's rate, in place of 1.3 (calculated).
+
+**Tests.** `regressions/lossy-venue.toml` and `FetchesWaitForALateLivePathBeforeThereIsABacklog`.
+
+**Still open.** After an outage of two archives, a backlog can still be saved slowly on an idle link with 3% loss: 18 s for one of six feeds. A lag during the outage no longer causes that (`ALagOfTheLivePathDuringAnOutageDoesNotSlowTheBacklog`). Ignoring a channel's first rate reduction did not end it either, and was not kept.
