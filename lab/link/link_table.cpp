@@ -157,7 +157,8 @@ std::vector<LinkTable::Hop> LinkTable::list_hops(Host from, Host to, size_t path
   if (has_role(from, Role::kEdge) && to.kind != Host::Kind::kNode && plan_.scenario.topology.edge_uplink_mbps) {
     hops.insert(hops.begin(), {.kind = TargetKind::kEdge, .index = from.index});
   }
-  if (has_host_rate(from, to.kind != Host::Kind::kNode)) hops.insert(hops.begin(), {.index = from.index, .is_host_interface = true});
+  if (has_host_rate(from, to.kind != Host::Kind::kNode))
+    hops.insert(hops.begin(), {.index = from.index, .is_host_interface = true});
   if (has_host_rate(to, false)) hops.push_back({.index = to.index, .is_forward = false, .is_host_interface = true});
   return hops;
 }

@@ -163,14 +163,14 @@ struct Event {
   LinkSettings link;                          // impair.
   std::optional<NumberRange> host_rate_mbps;  // impair.
   HostRateKind host_rate_kind = HostRateKind::kLink;
-  Duration period{};                          // flap, steal.
-  bool power_loss = false;                    // kill.
-  NumberRange offset_ms;                      // clock_step.
-  double percent = 100;                       // bitrate, throttle_cpu, steal.
-  size_t count = 0;                           // join, leave, replay.
-  Duration over{};                            // join, leave.
-  std::vector<size_t> feeds;                  // join, replay. Empty: all.
-  std::vector<size_t> regions;                // join, and path targets. Empty: all.
+  Duration period{};            // flap, steal.
+  bool power_loss = false;      // kill.
+  NumberRange offset_ms;        // clock_step.
+  double percent = 100;         // bitrate, throttle_cpu, steal.
+  size_t count = 0;             // join, leave, replay.
+  Duration over{};              // join, leave.
+  std::vector<size_t> feeds;    // join, replay. Empty: all.
+  std::vector<size_t> regions;  // join, and path targets. Empty: all.
 
   Duration get_end_time() const { return duration ? time + *duration : kForever; }
   bool is_link_fault() const { return action == Action::kCut || action == Action::kImpair || action == Action::kFlap; }

@@ -11,9 +11,10 @@ std::shared_ptr<CorePool> create_cores(std::optional<double> core_count) {
 
 bool has_client_cpus(const Plan& plan) {
   const Topology& topology = plan.scenario.topology;
-  return topology.has_preempted_edges || topology.client_cost_factor != 1 || topology.site_cores || topology.venue_cores ||
-         std::ranges::any_of(plan.events,
-                             [](const PlannedEvent& event) { return event.limits_cpu() && event.nodes.empty(); });
+  return topology.has_preempted_edges || topology.client_cost_factor != 1 || topology.site_cores ||
+         topology.venue_cores || std::ranges::any_of(plan.events, [](const PlannedEvent& event) {
+           return event.limits_cpu() && event.nodes.empty();
+         });
 }
 
 }  // namespace

@@ -228,8 +228,9 @@ void Epoch::measure_rate(WallTime timestamp, uint64_t packet_count, uint64_t pay
       const auto window_bytes = static_cast<double>(rate_window_payload_bytes_);
       const DataRate measured{window_bytes / to_seconds(elapsed) / kKeyframeRateAllowance};
       const double header_factor = get_header_factor();
-      wire_rate_ = std::max({kMinWireRate, burst_rate_, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
-                             measured * header_factor});
+      wire_rate_ =
+          std::max({kMinWireRate, burst_rate_, parameters_.bitrate * std::min(header_factor, kMaxIdleHeaderFactor),
+                    measured * header_factor});
     }
     rate_window_start_ = timestamp;
     rate_window_packets_ = 0;
@@ -252,8 +253,9 @@ void Epoch::measure_burst_rate() {
   // The first held packet may have expired long ago.
   const Packet* first = ring_.find(ring_.find_held(ring_.get_span().begin + 1));
   if (first == nullptr || first->get_header().sequence >= info_.published_end) return;
-  const double bytes = std::min(static_cast<double>(info_.published_end - first->get_header().sequence) * get_mean_wire_size(),
-                                static_cast<double>(max_payload_bytes_));
+  const double bytes =
+      std::min(static_cast<double>(info_.published_end - first->get_header().sequence) * get_mean_wire_size(),
+               static_cast<double>(max_payload_bytes_));
   const Duration duration = std::max({parameters_.delay, kRateWindow, info_.heartbeat - first->get_header().timestamp});
   burst_rate_ = {bytes / to_seconds(duration) / kBurstRateAllowance};
   wire_rate_ = std::max(wire_rate_, burst_rate_);

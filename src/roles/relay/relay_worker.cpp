@@ -89,8 +89,11 @@ RelayWorker::~RelayWorker() = default;
 void RelayWorker::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   const std::shared_ptr<const NetworkConfig> previous = std::exchange(config_, std::move(config));
   self_ = config_->find_node(name_);
-  scheduler_.set_policy(
-      {.bonding = config_->bonding, .damps_paths = config_->damps_paths, .suppresses_reports = config_->suppresses_reports, .is_last_hop = self_->role == Role::kEdge, .is_ingest = self_->role == Role::kIngest});
+  scheduler_.set_policy({.bonding = config_->bonding,
+                         .damps_paths = config_->damps_paths,
+                         .suppresses_reports = config_->suppresses_reports,
+                         .is_last_hop = self_->role == Role::kEdge,
+                         .is_ingest = self_->role == Role::kIngest});
   scheduler_.set_draining(self_->is_draining);
   endpoint_.set_revoked_serials(now, config_->revoked_serials);
   if (!previous) return;

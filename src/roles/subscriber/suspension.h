@@ -72,7 +72,7 @@ class Suspension final : public ReleaseListener {
   bool is_catching_up_ = false;
   bool has_released_ = false;
   bool has_started_ = false;  // With a release or a gap.
-  bool has_signal_ = true;  // As last reported.
+  bool has_signal_ = true;    // As last reported.
   std::optional<Gap> gap_;
   Instant gap_time_;  // When `gap_` last grew.
   std::string reason_;

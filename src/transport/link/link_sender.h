@@ -147,13 +147,13 @@ class LinkSender {
   Duration reviewed_margin_{};       // Of its frontier, at the last review.
   Instant service_time_ = kLongAgo;  // When the allowed rate would have sent what the link has sent.
   QueueKey queue_key_;
-  Instant blocked_time_ = kLongAgo;  // When the kernel last had no room for its batch.
-  Instant blocked_since_ = kNever;  // The first such time in its current backlog.
-  Instant enqueue_time_ = kNever;        // Since when it has waited for a turn.
-  Instant loss_sample_time_ = kLongAgo;  // The send time up to which loss_ covers the reports.
+  Instant blocked_time_ = kLongAgo;              // When the kernel last had no room for its batch.
+  Instant blocked_since_ = kNever;               // The first such time in its current backlog.
+  Instant enqueue_time_ = kNever;                // Since when it has waited for a turn.
+  Instant loss_sample_time_ = kLongAgo;          // The send time up to which loss_ covers the reports.
   Instant loss_sample_receive_time_ = kLongAgo;  // The same on the peer's clock, which leaves out what a queue takes.
   uint64_t loss_sample_bytes_ = 0;               // What the peer had received by then.
-  LinkLoss loss_;                        // Without the site.
+  LinkLoss loss_;                                // Without the site.
   // In an experiment with reference sites.
   bool is_reference_ = false;
   bool is_paused_ = false;

@@ -193,7 +193,8 @@ void Path::adjust_capacity(Instant now, const LinkLoad& load) {
     // A policer, or random loss. Sending more than arrives harms little in the first case, and is needed in the second.
     capacity_ = delivery_rate_ * (1.08 / (1 - std::min(loss, 0.5) * 0.7));
     // That rate shrinks at every step under heavy random loss. A venue's link has no detour, so it makes up for all of
-    // its loss while it delivers less than a healthy one. Other links would take that rate from those that they share with.
+    // its loss while it delivers less than a healthy one. Other links would take that rate from those that they share
+    // with.
     if (load.is_venue_link) {
       const DataRate required_rate = std::min(delivery_rate_ * 1.08, load.demand * kHealthyCapacityFactor);
       capacity_ = std::max(capacity_, required_rate * (1 / (1 - std::min(loss, 0.5))));

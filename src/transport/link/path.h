@@ -25,7 +25,7 @@ struct LinkLoad {
   Duration margin{};                    // From now to a fresh packet's slot. At least the slack.
   bool is_progress_in_batches = false;  // Each batch ends with a progress message.
   Duration input_wait{};                // For how long reports may have waited in this end's socket.
-  bool is_venue_link = false;  // The sender is a publisher or an ingest.
+  bool is_venue_link = false;           // The sender is a publisher or an ingest.
 };
 
 class Path {

@@ -26,11 +26,11 @@ struct LinkLoss {
 class SiteLossTracker {
  public:
   struct Summary {
-    double common_loss = 0;         // The part that most healthy sites share. 0 if there are too few to tell.
-    double healthy_loss_ratio = 1;  // The loss of the healthy sites over that of all sites, at most 1.
+    double common_loss = 0;             // The part that most healthy sites share. 0 if there are too few to tell.
+    double healthy_loss_ratio = 1;      // The loss of the healthy sites over that of all sites, at most 1.
     bool is_loss_at_all_sites = false;  // Within the last second, at nearly all that have reported.
-    // In an experiment, several reference sites that had loss now receive their feeds' whole rate. No policer below that rate
-    // allows it.
+    // In an experiment, several reference sites that had loss now receive their feeds' whole rate. No policer below
+    // that rate allows it.
     bool has_recovered_sites = false;
     bool has_relapsed_sites = false;  // Several such sites have loss again.
   };
@@ -51,7 +51,7 @@ class SiteLossTracker {
     double mean_loss = 0;  // Over the last windows in which the site was served.
     Instant service_time = kLongAgo;
     Instant limit_time = kLongAgo;  // Of the last link with is_limited.
-    Instant loss_time = kLongAgo;  // Of the last window with more than ordinary loss.
+    Instant loss_time = kLongAgo;   // Of the last window with more than ordinary loss.
     bool is_weak = false;
     bool had_loss = false;  // When the experiment began.
     bool has_recovered = false;

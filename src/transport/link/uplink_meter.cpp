@@ -101,7 +101,8 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
   const bool is_loss_at_all_sites = measurement.loss > kCongestionLoss && measurement.sites.is_loss_at_all_sites;
   all_site_loss_start_ = is_loss_at_all_sites ? std::min(all_site_loss_start_, now) : kNever;
   const bool is_new_loss =
-      (passes_uplink || all_site_loss_start_ <= now - kProbeTime) && measurement.is_lasting && measurement.common_loss > kCongestionLoss &&
+      (passes_uplink || all_site_loss_start_ <= now - kProbeTime) && measurement.is_lasting &&
+      measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.
   const bool is_expected = cut_count_ > 0 || (confirmed_rate_ > DataRate{} && measurement.send_rate > confirmed_rate_);

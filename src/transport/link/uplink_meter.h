@@ -24,8 +24,8 @@ struct UplinkSample {
   double round_trip_seconds = 0;  // The sum over reviewed_links.
   // Current.
   DataRate demand;
-  size_t waiting_count = 0;    // Shed subscriptions or feeds, and 1 for a gateway's demand above the limit.
-  int lossy_review_count = 0;  // Consecutive reviews with more than ordinary loss.
+  size_t waiting_count = 0;        // Shed subscriptions or feeds, and 1 for a gateway's demand above the limit.
+  int lossy_review_count = 0;      // Consecutive reviews with more than ordinary loss.
   bool is_kernel_limited = false;  // The kernel has kept most links in a backlog for longer than a window.
   std::vector<LinkLoss> links;
 };
@@ -70,8 +70,8 @@ class UplinkMeter {
   struct Measurement {
     DataRate send_rate;
     DataRate demand;
-    double loss = 0;           // Without the weak sites.
-    double common_loss = 0;    // The part that most sites share.
+    double loss = 0;         // Without the weak sites.
+    double common_loss = 0;  // The part that most sites share.
     SiteLossTracker::Summary sites;
     bool is_lasting = false;   // An interruption is reported all at once.
     bool is_reported = false;  // The reports cover most of what was sent.

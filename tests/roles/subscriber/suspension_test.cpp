@@ -101,8 +101,8 @@ TEST_F(SuspensionTest, ReportsItsGapAfterAStreamThatBeganWithAGap) {
   suspension_.on_gap(Instant{2s}, kEpoch, {2, 10});
   suspension_.end(Instant{3s}, true);
   release_pair(4s, 10, true);
-  EXPECT_THAT(events_,
-              ElementsAre("gap 0-2", "suspended cpu_saturated", "lost", "gap 2-11", "resumed", "restored", "release 11"));
+  EXPECT_THAT(events_, ElementsAre("gap 0-2", "suspended cpu_saturated", "lost", "gap 2-11", "resumed", "restored",
+                                   "release 11"));
 }
 
 TEST_F(SuspensionTest, ReportsItsGapWhenTheFeedHasEndedMeanwhile) {

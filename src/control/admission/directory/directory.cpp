@@ -429,7 +429,8 @@ class Directory final : public RelayAdmissionService {
     }
     query.excluded_edges = {};
     client.reply = {};
-    client.reply.edges = draw_standby_edges(region_, *edge, popularity_.estimate_load(*edge, query.feed), query, kPlacedEdgeCount - 1, random_);
+    client.reply.edges = draw_standby_edges(region_, *edge, popularity_.estimate_load(*edge, query.feed), query,
+                                            kPlacedEdgeCount - 1, random_);
     client.reply.edges.insert(client.reply.edges.begin(), edge->contact);
     ++status_.accepted_requests;
     waiting_list_.remove_request(client.peer);

@@ -230,7 +230,8 @@ std::vector<NodeContact> draw_standby_edges(const RegionView& region, const Edge
     const bool is_needed = !candidate.lacks_room && (copy_load > DataRate{} || !candidate.lacks_feed);
     if (!group.empty() && (candidate.is_draining || !(is_needed || candidates.front().lacks_room))) break;
     group.push_back(candidate.edge);
-    copy_load = copy_load - std::min(DataRate{get_room(*candidate.edge, query)}, candidate.edge->report.uplink_rate * kMaxStandbyGroupFill);
+    copy_load = copy_load - std::min(DataRate{get_room(*candidate.edge, query)},
+                                     candidate.edge->report.uplink_rate * kMaxStandbyGroupFill);
   }
   std::vector<NodeContact> contacts = draw_by_room(group, query, count, random.draw_bits());
   for (size_t index = group.size(); index < std::min(count, candidates.size()); ++index)
