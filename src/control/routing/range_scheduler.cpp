@@ -147,6 +147,11 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
   const bool needs_hedges = review.now + review.margin < hedge_end_;
   hedge_backoff_.update(review.now, needs_hedges, get_delay());
   if (!needs_hedges || hedge_backoff_.is_paused(review.now)) return;
+  // After an outage of the last mile, the edges return one after another. A hedge beside one that delivers again would
+  // send the whole backlog twice over that link.
+  if (policy_.has_common_last_mile && review.now - resume_time_ < get_delay() / 2 && current->has_supply() &&
+      !current->state.is_silent)
+    return;
   absl::InlinedVector<const SourceRating*, 8> useful;
   for (const SourceRating& rating : review.ratings) {
     if (&rating == current || !rating.has_supply() || rating.fetch_ms >= Offer::kNoRoom ||

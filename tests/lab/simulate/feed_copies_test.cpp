@@ -21,10 +21,10 @@ events = [{at_s = 1, action = "join", count = 350, over_s = 5}, )";
   return report["simulation"];
 }
 
-// The copies at the end, relative to those at 8 s.
+// The most copies from 18 s on, relative to those at 8 s.
 double get_copy_growth(const Report& simulation, const char* role) {
   const Report& counts = simulation["feed_copies"][role];
-  return counts.back().get<double>() / counts[3].get<double>();
+  return std::max_element(counts.begin() + 8, counts.end())->get<double>() / counts[3].get<double>();
 }
 
 TEST(FeedCopiesTest, ACrashOfEdgesAddsFewCopiesAndFewCertificateHandshakes) {
@@ -37,7 +37,7 @@ TEST(FeedCopiesTest, ACrashOfEdgesAddsFewCopiesAndFewCertificateHandshakes) {
 // An open bug: each stall moves the edges to a sibling, which opens the feed, and they return only after 15 s.
 TEST(FeedCopiesTest, RecurringStallsOfGatewaysAddFewCopies) {
   const Report simulation = simulate_busy_region(
-      R"({at_s = 9, action = "steal", target = "gateway:*:*", percent = 7, period_ms = 5000, duration_s = 15})");
+      R"({at_s = 9, action = "steal", target = "gateway:*:*", percent = 12, period_ms = 3000, duration_s = 15})");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_copy_growth(simulation, "gateway"), 1.1), "get_copy_growth");
 }
 
