@@ -5,10 +5,11 @@
 **Cause.** `Site::has_ended` needed a certificate reason from every feed, and an ended feed keeps its reason. `GET
 /outputs` ignored the verdict.
 
-**Fix.** One such reason suffices once all feeds have ended. An output's `state` can be `refused`, `queued` or
+**Fix.** A site without a subscription asks the gateways every 10 s.
+Otherwise one such reason suffices once all feeds have ended. An output's `state` can be `refused`, `queued` or
 `suspended`, with a `reason`.
 
-**Test.** `test_a_refused_output_is_shown_as_such_and_a_revocation_still_ends_the_site`.
+**Test.** `test_a_refused_output_is_shown_as_such_and_a_revocation_still_ends_the_site`,
+`test_a_site_without_a_subscription_ends_after_its_revocation`.
 
-**Cost.** Three more values of `state`. A site whose feeds were all refused has no connection, and learns of a
-revocation at its next reload.
+**Cost.** Three more values of `state`, and a handshake every 10 s for an idle site.

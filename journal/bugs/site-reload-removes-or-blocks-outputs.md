@@ -12,4 +12,4 @@ The reload writes the event itself, after the close or after 2 s.
 **Test.** `test_a_file_without_outputs_is_rejected_and_a_removal_is_reported_first`,
 `test_a_failed_output_that_cannot_be_reopened_blocks_no_other_change`.
 
-**Cost.** A change that gives a name a new URL starts up to 2 s later if the previous output is slow to close.
+**Cost.** A new URL for a name starts up to 0.2 s later, or 2 s after a file on a slow disk.

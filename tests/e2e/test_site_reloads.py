@@ -113,6 +113,25 @@ def test_a_refused_output_is_shown_as_such_and_a_revocation_still_ends_the_site(
     assert site.process.wait(timeout=30) == 3
 
 
+def test_a_site_without_a_subscription_ends_after_its_revocation(site):
+    site.start(STUDIO)
+    site.reload_outputs("outputs = []\n")
+    site.run_command("revoke", "site")
+    assert site.process.wait(timeout=40) == 3
+
+
+def test_a_revocation_during_a_pending_renewal_lets_the_unit_restart_the_site(network):
+    network.edit_config("delay_ms = 2500", "delay_ms = 30000")
+    network.start_nodes()
+    site = Site(network)
+    serial = describe_profile(site.profile_path)["serial"]
+    site.start(STUDIO)
+    shutil.copy(site.grant_profile("renewal.toml", "--not-before", int(time.time())), site.profile_path)
+    site.reload("outputs_reloaded")
+    site.run_command("revoke", serial)
+    assert site.process.wait(timeout=30) == 1
+
+
 def test_a_new_url_beside_a_failed_output_gets_packets(site, live_feed, tmp_path):
     recorder = ("recorder", "feed-0", "/dev/full")
     live_feed.start()

@@ -68,25 +68,42 @@ void ProfileReloader::query_gateways(Duration timeout, const std::stop_token& st
   if (!candidate_ || !candidate_->update.credentials) return;
   const Duration spare_time = get_identity().expiry - read_wall_clock() - kMinRemainingValidity;
   const Instant deadline = read_monotonic_clock() + std::min(timeout, std::max(spare_time, kMinQueryTimeout));
-  const Result<> queried = catch_system_error([&] {
+  candidate_->answer = request_catalog(*candidate_->update.credentials, candidate_->update.gateways, deadline, stop);
+}
+
+Result<> ProfileReloader::check_current_certificate(Duration timeout, const std::stop_token& stop) const {
+  const Answer answer = request_catalog(credentials_, gateways_, read_monotonic_clock() + timeout, stop);
+  const bool is_refused = answer.rejection == CloseReason::kRevoked || answer.rejection == CloseReason::kExpired;
+  if (answer.catalog || !answer.is_complete || !is_refused) return {};
+  return tl::unexpected(describe_rejection(*answer.rejection, credentials_.get_identity()));
+}
+
+ProfileReloader::Answer ProfileReloader::request_catalog(const Credentials& credentials,
+                                                         const std::vector<NodeContact>& gateways, Instant deadline,
+                                                         const std::stop_token& stop) const {
+  const Result<Answer> answer = catch_system_error([&] {
     return ClientNetwork::open(interfaces_).map([&](const std::unique_ptr<ClientNetwork>& network) {
       EventLoop loop;
-      CatalogClient client(network->create_environment(*candidate_->update.credentials), candidate_->update.gateways);
+      CatalogClient client(network->create_environment(credentials), gateways);
       const HostedNode hosted(loop, network->get_udp_network(), client);
       const std::stop_callback wake_loop(stop, [&] { loop.stop(); });
       while (!client.is_finished() && !stop.stop_requested() && read_monotonic_clock() < deadline)
         loop.run_once(deadline);
-      candidate_->catalog = client.get_catalog();
-      candidate_->rejection = client.get_rejection();
+      return Answer{client.get_catalog(), client.get_rejection(), client.is_finished()};
     });
   });
-  if (!queried) log_limited(spdlog::level::err, "cannot check the new certificate: {}", queried.error().message);
+  if (!answer)
+    log_limited(spdlog::level::err, "cannot ask the gateways about a certificate: {}", answer.error().message);
+  return answer.value_or(Answer{});
 }
 
 Result<std::optional<ProfileUpdate>> ProfileReloader::review_candidate(const std::vector<RunningFeed>& feeds,
                                                                        WallTime now) {
   Candidate candidate = std::exchange(candidate_, std::nullopt).value();
-  if (!candidate.update.credentials) return candidate.update;
+  if (!candidate.update.credentials) {
+    gateways_ = candidate.update.gateways;
+    return candidate.update;
+  }
   const Result<WallTime> start_time = find_start_time(candidate, feeds, now);
   if (!start_time) return tl::unexpected(start_time.error().add_context(path_.string()));
   if (now < *start_time && get_identity().expiry - now > kMinRemainingValidity) {
@@ -98,16 +115,17 @@ Result<std::optional<ProfileUpdate>> ProfileReloader::review_candidate(const std
   FEEDRELAY_CHECK(credentials.get_revocations().add_entries(credentials_.get_revocations().get_snapshot().entries));
   const std::lock_guard lock(mutex_);
   credentials_ = credentials;
+  gateways_ = candidate.update.gateways;
   return candidate.update;
 }
 
 Result<WallTime> ProfileReloader::find_start_time(const Candidate& candidate, const std::vector<RunningFeed>& feeds,
                                                   WallTime now) {
   const Identity identity = AmendedIdentity(candidate.update.credentials.value()).get();
-  if (!candidate.catalog && candidate.rejection)
-    return tl::unexpected(describe_rejection(*candidate.rejection, identity));
-  if (!candidate.catalog) return WallTime::max();
-  const std::vector<CatalogEntry>& entries = candidate.catalog->entries;
+  if (!candidate.answer.catalog && candidate.answer.rejection)
+    return tl::unexpected(describe_rejection(*candidate.answer.rejection, identity));
+  if (!candidate.answer.catalog) return WallTime::max();
+  const std::vector<CatalogEntry>& entries = candidate.answer.catalog->entries;
   const bool is_valid_now = std::ranges::any_of(entries, &CatalogEntry::may_subscribe);
   if (!is_valid_now && !identity.grant.is_start_implicit && identity.grant.not_before > now + kMaxClockOffset)
     return make_error("the grant starts only at {}", format_event_time(identity.grant.not_before));

@@ -37,6 +37,7 @@ class ProfileReloader {
       : path_(std::move(path)),
         trust_anchor_(profile.credentials.trust_anchor),
         interfaces_(std::move(interfaces)),
+        gateways_(profile.gateways),
         credentials_(std::move(credentials)) {}
 
   // Replaces the candidate by the file's contents. Fails, and leaves none, if the file is invalid.
@@ -47,18 +48,25 @@ class ProfileReloader {
   // Returns the candidate once it can take over `feeds` without a gap, and nullopt while that is unknown or still
   // ahead. Fails if it would end one of them.
   Result<std::optional<ProfileUpdate>> review_candidate(const std::vector<RunningFeed>& feeds, WallTime now);
+  // Fails if the gateways say that the certificate in use is revoked, suspended or expired. Blocks as query_gateways.
+  Result<> check_current_certificate(Duration timeout, const std::stop_token& stop) const;
 
   Credentials get_credentials() const;
   Identity get_identity() const { return AmendedIdentity(get_credentials()).get(); }
 
  private:
-  struct Candidate {
-    ProfileUpdate update;
-    // The result of the last query.
+  struct Answer {
     std::optional<CatalogReply> catalog;
     std::optional<CloseReason> rejection;
+    bool is_complete = false;  // No gateway is still being asked.
+  };
+  struct Candidate {
+    ProfileUpdate update;
+    Answer answer;  // To the last query.
   };
 
+  Answer request_catalog(const Credentials& credentials, const std::vector<NodeContact>& gateways, Instant deadline,
+                         const std::stop_token& stop) const;
   Result<> check_holder(const Identity& identity) const;
   // Returns from when on the edges serve all of `feeds` with the new certificate: WallTime::max() if that is unknown.
   static Result<WallTime> find_start_time(const Candidate& candidate, const std::vector<RunningFeed>& feeds,
@@ -67,6 +75,7 @@ class ProfileReloader {
   const std::filesystem::path path_;
   const std::string trust_anchor_;
   const std::vector<std::string> interfaces_;
+  std::vector<NodeContact> gateways_;
   std::optional<Candidate> candidate_;
   mutable std::mutex mutex_;  // Guards writes to credentials_, and reads on other threads.
   Credentials credentials_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFirstQueryTimeout = 3s;
 constexpr Duration kQueryTimeout = 30s;
 constexpr Duration kQueryInterval = 1s;
+// A site without a subscription has no connection that its revocation would close.
+constexpr Duration kIdleQueryInterval = 10s;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ Result<> SiteController::start_output_file() {
 void SiteController::request_reload() {
   const std::lock_guard lock(request_mutex_);
   ++request_count_;
+  query_cancellation_.request_stop();
   request_condition_.notify_one();
 }
 
@@ -43,25 +46,38 @@ void SiteController::run_reloads(const std::stop_token& stop) {
   const auto has_request = [this] { return request_count_ > 0; };
   while (true) {
     std::unique_lock request_lock(request_mutex_);
-    const bool is_requested = reloader_.has_candidate()
-                                  ? request_condition_.wait_for(request_lock, stop, kQueryInterval, has_request)
-                                  : request_condition_.wait(request_lock, stop, has_request);
+    const bool is_requested = request_condition_.wait_for(
+        request_lock, stop, reloader_.has_candidate() ? kQueryInterval : kIdleQueryInterval, has_request);
     if (stop.stop_requested()) return;
     if (is_requested) --request_count_;
+    query_cancellation_ = {};
+    std::stop_source cancellation = query_cancellation_;
     request_lock.unlock();
+    const std::stop_callback forward_stop(stop, [&] { cancellation.request_stop(); });
     if (is_requested) {
       reload_files(stop);
-      continue;
+    } else if (reloader_.has_candidate()) {
+      reloader_.query_gateways(kQueryTimeout, cancellation.get_token());
+      const std::lock_guard lock(mutex_);
+      if (!cancellation.stop_requested() && review_profile(nullptr)) site_.retry_refused_feeds();
+    } else if (!list_path_.empty() && site_.list_running_feeds().empty()) {
+      check_idle_certificate(cancellation.get_token());
     }
-    reloader_.query_gateways(kQueryTimeout, stop);
-    const std::lock_guard lock(mutex_);
-    if (!stop.stop_requested() && review_profile(nullptr)) site_.retry_refused_feeds();
+    has_pending_certificate_ = reloader_.has_candidate();
   }
+}
+
+void SiteController::check_idle_certificate(const std::stop_token& stop) {
+  const Result<> checked = reloader_.check_current_certificate(kQueryTimeout, stop);
+  if (checked || stop.stop_requested()) return;
+  spdlog::error("{}", checked.error().message);
+  site_.record_certificate_refusal();
 }
 
 // The new outputs may need the new certificate, and that one need not cover the feeds that they drop.
 void SiteController::reload_files(const std::stop_token& stop) {
   if (const Result<> loaded = reloader_.load_candidate(); !loaded) reject_profile(loaded.error());
+  has_pending_certificate_ = reloader_.has_candidate();
   reloader_.query_gateways(kFirstQueryTimeout, stop);
   const std::lock_guard lock(mutex_);
   if (stop.stop_requested()) return;
@@ -123,6 +139,7 @@ Result<SiteController::Change> SiteController::prepare_change(std::string text, 
 }
 
 Result<SiteController::Change> SiteController::open_outputs(OutputList specs, ExistingFiles existing_files) {
+  if (const Result<> released = site_.wait_until_released(specs); !released) return tl::unexpected(released.error());
   Result<std::vector<FeedResources>> resources = site_.reserve_feed_resources(specs);
   if (!resources) return tl::unexpected(resources.error());
   Result<std::vector<OpenOutput>> outputs = opener_.open_outputs(specs, site_.list_open_outputs(), existing_files);
