@@ -7,4 +7,6 @@
   replaces a ticket whose issuer is revoked at the next renewal. A verified ticket advances the region's clock, so that ranks survive a restart of all nodes.
 - **Tests:** `TicketLoss.*` in `tests/admission/shortage_test.cpp`.
 - **Cost:** a round trip within the region for a ticket that fails.
-- **Remains:** if the ticket fails and the coordinator has restarted while the subscription had no edge, nothing proves the admission.
+- **A restarted coordinator** knew nothing of a subscription that had no edge at the time, and treated it as a newcomer. Every gateway keeps the ledger, so each vote now carries the admission
+  time, and the edge waits for the votes, 100 ms at most. The coordinator's evidence of a void ticket or of a reached limit still wins. The test is `TicketLoss.AnotherGatewayConfirms…`.
+- **Remains:** if the ticket fails and all gateways of the region have restarted while the subscription had no edge, nothing proves the admission.

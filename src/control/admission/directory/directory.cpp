@@ -228,24 +228,26 @@ class Directory final : public RelayAdmissionService {
   // Two edges with different coordinators cannot both get the last capacity if one gateway hears both requests: it
   // counts the first, whoever decides it, and denies the second or objects to it.
   BudgetDecision vote_on_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+    // The coordinator may have restarted since the subscription last had an edge.
+    const std::optional<WallTime> admission_time =
+        request.subscription ? ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions)
+                             : std::nullopt;
     if (request.is_lookup_only || std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
-      return {request.id};
+      return {request.id, Denial::kNone, admission_time};
     if (totals_.is_coordinator) {
       // The coordinator may not hear the edges of the holder's other subscriptions.
-      const bool is_known =
-          request.subscription && ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions);
-      if (!is_known &&
+      if (!admission_time &&
           ledger_.check_limit(now, request.holder, request.max_subscriptions) == Denial::kSubscriptionLimit)
         return {request.id, Denial::kSubscriptionLimit};
       const BudgetRequest share{.bitrate = request.bitrate,
                                 .priority = totals_.waiting_priority,
                                 .has_unmeasured_feed = request.has_unmeasured_feed};
       if (const Denial denial = region_.check_budget(now, totals_, share, true); denial != Denial::kNone)
-        return {request.id, denial};
+        return {request.id, denial, admission_time};
       totals_.unaccounted_load += request.bitrate;
     }
     edge.endorsed_load += request.bitrate;
-    return {request.id};
+    return {request.id, Denial::kNone, admission_time};
   }
 
   void audit_claims(Instant now, const EdgeView& edge, PeerId peer, const ClaimReport& report) {

@@ -163,7 +163,7 @@ class AdmissionControl final : public RelayAdmissionService {
     Client* client = nullptr;
     BudgetRequest request;
     Instant deadline;
-    std::optional<BudgetDecision> grant;  // The coordinator's, while other gateways may still object.
+    std::optional<BudgetDecision> grant;  // The coordinator's, while other gateways may still overrule it.
     Instant grant_time = kNever;
   };
 
@@ -374,14 +374,20 @@ class AdmissionControl final : public RelayAdmissionService {
     reporter_.schedule_report(kRequestBatchTime);
   }
 
+  // True if the coordinator has decided about an earlier subscription as about a new one, without evidence of its end.
+  static bool may_be_forgotten(const BudgetRequest& request, const BudgetDecision& decision) {
+    return request.subscription && !decision.is_ticket_void && decision.denial != Denial::kSubscriptionLimit;
+  }
+
   void receive_decision(Instant now, const BudgetDecision& decision) {
     const auto entry = requests_.find(decision.id);
     if (entry == requests_.end()) return;
     // Another gateway may know that the limit is reached.
     const bool is_limit_unconfirmed =
         decision.denial == Denial::kCapacityUnconfirmed && entry->second.request.max_subscriptions > 0;
-    if ((decision.denial != Denial::kNone && !is_limit_unconfirmed) || decision.admission_time)
-      return resolve_request(now, decision);
+    const bool needs_votes =
+        decision.denial == Denial::kNone || is_limit_unconfirmed || may_be_forgotten(entry->second.request, decision);
+    if (!needs_votes || decision.admission_time) return resolve_request(now, decision);
     entry->second.grant = decision;
     entry->second.grant_time = std::min(entry->second.grant_time, now);
   }
@@ -390,8 +396,15 @@ class AdmissionControl final : public RelayAdmissionService {
     std::vector<BudgetDecision> decisions;
     for (const auto& [id, entry] : requests_) {
       if (!entry.grant) continue;
-      if (const std::optional<Denial> denial = reporter_.count_votes(now, id, entry.grant_time))
-        decisions.emplace_back(*entry.grant).denial = *denial != Denial::kNone ? *denial : entry.grant->denial;
+      const std::optional<WallTime> admission_time =
+          may_be_forgotten(entry.request, *entry.grant) ? reporter_.find_admission_time(now, id) : std::nullopt;
+      if (admission_time) {
+        decisions.push_back({id, Denial::kNone, admission_time});
+      } else if (const std::optional<Denial> objection = reporter_.count_votes(now, id, entry.grant_time)) {
+        Denial& denial = decisions.emplace_back(*entry.grant).denial;
+        const bool is_definite = denial != Denial::kNone && denial != Denial::kCapacityUnconfirmed;
+        if (!is_definite && *objection != Denial::kNone) denial = *objection;
+      }
     }
     for (const BudgetDecision& decision : decisions) resolve_request(now, decision);
   }

@@ -90,6 +90,14 @@ std::optional<Denial> EdgeReporter::count_votes(Instant now, uint64_t request_id
   return is_complete || now - grant_time >= kCoordinatorTimeout ? std::optional(denial) : std::nullopt;
 }
 
+std::optional<WallTime> EdgeReporter::find_admission_time(Instant now, uint64_t request_id) const {
+  for (const Gateway* gateway : list_qualified_gateways(now)) {
+    const auto vote = std::ranges::find(gateway->reply.decisions, request_id, &BudgetDecision::id);
+    if (vote != gateway->reply.decisions.end() && vote->admission_time) return vote->admission_time;
+  }
+  return std::nullopt;
+}
+
 // All edges choose the first suitable gateway by name, so that one gateway decides about the region's last capacity.
 const EdgeReporter::Gateway* EdgeReporter::select_coordinator(Instant now) const {
   if (const std::vector<const Gateway*> qualified = list_qualified_gateways(now); !qualified.empty())

@@ -38,6 +38,8 @@ class EdgeReporter {
   // Another gateway may be the coordinator of other edges, so a share that the coordinator has granted at `grant_time`
   // needs its vote too. Returns the first objection, kNone, or nullopt while a vote is due.
   std::optional<Denial> count_votes(Instant now, uint64_t request_id, Instant grant_time) const;
+  // From a gateway whose vote says that it knows the request's subscription.
+  std::optional<WallTime> find_admission_time(Instant now, uint64_t request_id) const;
   void receive_vacancies(Instant now, VacancyReport report);
   void receive_request(Instant now, const ReportRequest& request);
 

@@ -145,7 +145,7 @@ struct BudgetRequest {
 struct BudgetDecision {
   uint64_t id = 0;
   Denial denial = Denial::kNone;
-  std::optional<WallTime> admission_time;  // Set if the coordinator knows the request's subscription.
+  std::optional<WallTime> admission_time;  // Set if the gateway knows the request's subscription.
   bool is_ticket_void = false;             // That subscription has ended, and its rank with it.
 
   template <class Visitor>

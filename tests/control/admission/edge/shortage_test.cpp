@@ -185,6 +185,26 @@ TEST(TicketLoss, JumpOfTheRegionClockDoesNotHinderAFailover) {
   EXPECT_LT(get_longest_outage(group), 500ms);
 }
 
+TEST(TicketLoss, AnotherGatewayConfirmsWhatARestartedCoordinatorHasForgotten) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    FakeRegion region({.edge_count = 2, .uplink_mbps = 100, .seed = seed});
+    const SubscriberGroup group = add_group(region, 8);
+    add_group(region, 4, 9);
+    settle_region(region);
+    FakeHost& absent = *group.front();
+    absent.is_cut = true;
+    region.run_for(12s);
+    FakeHost& coordinator = region.get_gateway(0);
+    region.kill_host(coordinator);
+    coordinator.clock_error = 1h;  // It expires every ticket.
+    region.start_node(coordinator);
+    settle_region(region);
+    absent.is_cut = false;
+    region.run_for(5s);
+    EXPECT_TRUE(absent.is_served()) << "seed " << seed << ": " << absent.get_suspension_reason();
+  }
+}
+
 TEST(TicketLoss, RanksSurviveARestartOfAllNodesWithAnEarlierClock) {
   FakeRegion region({.gateway_count = 1, .edge_count = 1, .uplink_mbps = 100});
   for (const Duration clock_error : {1h, 0h}) {
