@@ -56,8 +56,8 @@ Any client could claim to be an SRT connection, so that claim names nobody: the 
 - Wrong guess: that a key refresh with both keys, as libsrt sends it, works at any time. Before its first data packet,
   a libsrt 1.5.1 caller answers it with BADSECRET, because its receiving context still points into the sending one.
   Announcing one key at a time works with 1.5.1 and 1.5.7.
-- libsrt notices a timestamp wrap only from packets that it outputs within 30 s before it and 30 to 60 s after it. A silent
-  feed cannot supply them, so the edge disconnects the caller then. This is read in its source, not tested against it.
+- libsrt notices a timestamp wrap only from packets that it outputs within 30 s before it and 30 to 60 s after it. From 1.5.1 on
+  keepalives count too. A silent feed disconnects an older caller then. This is read in its source, not tested against it.
 - After a cut, decoders sometimes output a burst 0.3 or 0.73 s late. libsrt's output thread sleeps until its first buffered packet is
   due. That is the newest one after a cut, and the retransmissions of earlier ones do not wake it (`CUDT::tsbpd` in 1.5.1 and 1.5.7). The drop request
   would, but it preceded them. One now follows the retransmissions whenever the decoder holds no earlier packet. The model receiver

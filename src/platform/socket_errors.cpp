@@ -31,6 +31,15 @@ void enable_send_errors(int descriptor) {
   }
 }
 
+void allow_fragmentation(int descriptor) {
+  for (const auto& [level, name, value] :
+       std::to_array<std::array<int, 3>>({{SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT},
+                                          {SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT},
+                                          {SOL_IPV6, IPV6_DONTFRAG, 0}})) {
+    setsockopt(descriptor, level, name, &value, sizeof value);
+  }
+}
+
 bool drain_error_queue(int descriptor) {
   bool has_icmp_error = false;
   for (int count = 0; count < kMaxDrainedErrors; ++count) {

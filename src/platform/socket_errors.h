@@ -7,6 +7,8 @@ namespace feedrelay {
 // reported, and one above the interface's MTU fails with EMSGSIZE. As a side effect, an ICMP error about any peer makes
 // the next send or receive fail, and stays in the error queue until drain_error_queue.
 void enable_send_errors(int descriptor);
+// After enable_send_errors, for a protocol that does not probe the path MTU: lets this host and IPv4 routers fragment.
+void allow_fragmentation(int descriptor);
 // Returns true if the queue held an ICMP error.
 bool drain_error_queue(int descriptor);
 // True if some of the socket's datagrams have not left the host yet.

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "platform/host_environment.h"
+#include "platform/socket_errors.h"
 
 namespace feedrelay {
 
@@ -48,9 +49,11 @@ SrtService::Shard::Shard(SrtService& service, size_t worker_index, std::vector<U
           create_host_environment(service.workers_.get_network(worker_index), credentials), network, config,
           {std::bind_front(&SrtService::start_login, &service, worker_index), worker_index, service.workers_.get_size(),
            network.get_sockets()[0].get_address(), network.get_sockets()[1].get_address()},
-          service.groups_),
+          service.groups_, service.edge_monitor_),
       hosted(service.workers_.get_loop(worker_index), network, *this),
-      sampler(service.workers_.get_loop(worker_index), [this](Instant) { return server.get_status(); }) {}
+      sampler(service.workers_.get_loop(worker_index), [this](Instant) { return server.get_status(); }) {
+  for (const UdpSocket& socket : network.get_sockets()) allow_fragmentation(socket.get_descriptor());
+}
 
 Node& SrtService::attach_worker(size_t worker_index, Node& worker) {
   SrtServer& server = shards_.at(worker_index)->server;

@@ -26,6 +26,7 @@ class SrtService {
 
   // The rest are callable from any thread.
   void set_config(const std::shared_ptr<const NetworkConfig>& config);
+  void set_has_gateway(Instant now, bool has_gateway) { edge_monitor_.set_has_gateway(now, has_gateway); }
   void close_sessions();
   SrtServerStatus get_status() const;
   void write_status(StatusReport& report) const;
@@ -52,6 +53,7 @@ class SrtService {
 
   WorkerPool& workers_;
   SrtGroupBoard groups_;
+  SrtEdgeMonitor edge_monitor_;
   std::vector<std::unique_ptr<Shard>> shards_;
   SrtAuthenticator authenticator_;
   EventLoop login_loop_;

@@ -51,6 +51,8 @@ Duration get_burst_lead(const Epoch& epoch, const PacketHeader& first) {
 
 Instant ReleaseBuffer::poll(Instant now) {
   feed_.slew_delay(now, kMaxDelayStep);
+  if (early_release_ && early_start_slot_ == kLongAgo && feed_.demand.first_slot != kNever)
+    early_start_slot_ = now + early_release_->lead;
   previous_timely_slot_ = first_timely_slot_;
   first_timely_slot_ =
       std::max(first_timely_slot_, now - (now - deadline_ > kLongStall ? kMaxLatenessAfterStall : kMaxReleaseLateness));
@@ -112,7 +114,8 @@ Instant ReleaseBuffer::find_next_epoch(Instant now, Instant min_last_slot) {
 // The first packet of `epoch` that may start it, or the first one that is not due.
 ReleaseBuffer::Candidate ReleaseBuffer::find_first_packet(Instant now, Epoch& epoch) const {
   // A keyframe just before the first slot is not repaired, so a correction of the clock must not make it the first one.
-  const Instant first_start_slot = feed_.demand.first_slot + (current_ ? 0ms : 2 * kClockNoise);
+  const Instant first_start_slot =
+      std::max(feed_.demand.first_slot, early_start_slot_) + (current_ ? 0ms : 2 * kClockNoise);
   const PacketRing& ring = epoch.get_ring();
   // What a stall has made late since the end of the current epoch has to be reported before it expires.
   const Instant first_slot =

@@ -86,6 +86,7 @@ class ReleaseBuffer {
   Instant first_timely_slot_ = kLongAgo;
   Instant previous_timely_slot_ = kLongAgo;
   Instant gap_time_ = kLongAgo;
+  Instant early_start_slot_ = kLongAgo;  // With early releases, the first slot that gets the whole lead.
 };
 
 }  // namespace feedrelay

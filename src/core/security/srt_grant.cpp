@@ -103,10 +103,16 @@ Result<SrtGrant> open_srt_grant(const Revocation& entry, const Credentials& edge
   if (!certificate || !key) return make_error("SRT grant {} is malformed", entry.serial);
   return Credentials::load({encode_trust_anchor(edge), encode_certificate(*certificate), encode_private_key(*key)})
       .map([&](const Credentials& holder) {
-        SrtGrant grant{holder, derive_srt_passphrase(holder), derive_secret(holder, "feedrelay srt edge secret")};
-        for (const WrappedKey& other : sealed->keys) grant.edges.push_back(other.edge);
-        return grant;
+        return SrtGrant{holder, derive_srt_passphrase(holder), derive_secret(holder, "feedrelay srt edge secret"),
+                        list_srt_grant_edges(entry)};
       });
+}
+
+std::vector<std::string> list_srt_grant_edges(const Revocation& entry) {
+  const SealedGrant sealed = decode_message<SealedGrant>(entry.srt_grant).value_or(SealedGrant{});
+  std::vector<std::string> names;
+  std::ranges::transform(sealed.keys, std::back_inserter(names), &WrappedKey::edge);
+  return names;
 }
 
 }  // namespace feedrelay

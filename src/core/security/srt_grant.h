@@ -26,6 +26,9 @@ Result<Revocation> seal_srt_grant(const Authority& authority, const Credentials&
 // Fails unless `entry` was sealed for `edge`. The caller has verified its signature.
 Result<SrtGrant> open_srt_grant(const Revocation& entry, const Credentials& edge);
 
+// The names of the edges for which `entry` was sealed.
+std::vector<std::string> list_srt_grant_edges(const Revocation& entry);
+
 // HMAC-SHA-256.
 Buffer compute_hmac(Bytes key, Bytes message);
 

@@ -3,9 +3,11 @@
 
 #include <map>
 #include <mutex>
+#include <tuple>
 #include <vector>
 
 #include "core/security/srt_grant.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/codec.h"
 #include "transport/srt/srt_packet.h"
 
@@ -18,11 +20,16 @@ struct SrtGroupAnchor {
   Sequence first_sequence = 0;
   uint32_t first_srt_sequence = 0;
   Duration time_offset{};
+  // The network's delay at which `time_offset` holds. A change of it shifts the timestamps. SrtMemberState encodes it.
+  std::optional<Duration> delay;
 
   uint32_t get_srt_sequence(Sequence sequence) const {
     return static_cast<uint32_t>(first_srt_sequence + (sequence - first_sequence)) & kSrtSequenceMask;
   }
-  bool operator==(const SrtGroupAnchor&) const = default;
+  bool operator==(const SrtGroupAnchor& other) const {
+    return std::tie(generation, epoch, first_sequence, first_srt_sequence, time_offset) ==
+           std::tie(other.generation, other.epoch, other.first_sequence, other.first_srt_sequence, other.time_offset);
+  }
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(generation, epoch, first_sequence, first_srt_sequence, time_offset);
@@ -46,6 +53,7 @@ struct SrtMemberState {
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(member_id, version, group_id, stage, clock, anchors, end_sequence, acceptance_clock, one_way_delay);
+    for (SrtGroupAnchor& anchor : anchors) visit_appended(visit, anchor.delay);
   }
 };
 

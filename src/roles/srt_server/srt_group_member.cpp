@@ -11,6 +11,11 @@ constexpr Duration kGroupChoiceTime = 250ms;
 constexpr Duration kWaitingPollInterval = 5ms;
 // A lost message of a choice would let another member make a different one.
 constexpr int kChoiceCopyCount = 3;
+// A group's timestamp 0 precedes its first member by the latency and this margin, so no agreed timestamp is negative.
+constexpr Duration kTimeOriginMargin = 2s;
+
+// `state` has an anchor.
+uint32_t get_end(const SrtMemberState& state) { return state.anchors.back().get_srt_sequence(state.end_sequence); }
 
 }  // namespace
 
@@ -27,7 +32,7 @@ SrtGroupMember::SrtGroupMember(Instant now, const SrtRequest& request, SrtGroupO
       choice_time_(now + kGroupChoiceTime),
       state_{.member_id = options_.member_id,
              .group_id = static_cast<uint32_t>(options_.member_id % SrtGroup::kIdFlag)},
-      time_origin_(choose_srt_time_origin(now, options_.latency)) {
+      time_origin_(now - options_.latency - kTimeOriginMargin) {
   key_ = SrtGroupBoard::derive_key(options_.secret, options_.feed, request.handshake.group.value_or(SrtGroup{}).id,
                                    initial_sequence_);
 }
@@ -40,6 +45,7 @@ Instant SrtGroupMember::poll(Instant now) {
     send_time_ = now;
   if (now >= send_time_ || sender_ == nullptr || !held_packets_.empty()) exchange_states(now);
   if (sender_ == nullptr) choose_group(now);
+  if (sender_ != nullptr) inherit_anchors(now);
   forward_packets(now);
   if (now >= send_time_) send_state(now);
   return sender_ == nullptr || !held_packets_.empty() ? now + kWaitingPollInterval : send_time_;
@@ -51,9 +57,9 @@ void SrtGroupMember::attach_sender(SrtSender& sender) {
   send_time_ = kLongAgo;
 }
 
-void SrtGroupMember::add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload) {
+void SrtGroupMember::add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload, Duration delay) {
   FEEDRELAY_CHECK(sender_ != nullptr);
-  held_packets_.push_back({header, due_time, std::move(payload)});
+  held_packets_.push_back({header, due_time, std::move(payload), delay});
 }
 
 void SrtGroupMember::exchange_states(Instant now) {
@@ -104,13 +110,28 @@ void SrtGroupMember::forward_packets(Instant now) {
       create_anchor(packet);
     }
     hold_deadline_ = kNever;
-    const SrtGroupAnchor& anchor = state_.anchors.back();
+    SrtGroupAnchor& anchor = state_.anchors.back();
+    if (!anchor.delay) anchor.delay = packet.delay;
+    const Duration time_offset = anchor.time_offset + packet.delay - *anchor.delay;
     // The numbers before the anchor's are taken.
     if (packet.header.sequence < anchor.first_sequence) continue;
     state_.end_sequence = packet.header.sequence + 1;
     sender_->add_payload(now, packet.due_time, std::move(packet.payload),
                          SrtGroupPosition{anchor.get_srt_sequence(packet.header.sequence),
-                                          packet.header.timestamp.time_since_epoch() + anchor.time_offset});
+                                          packet.header.timestamp.time_since_epoch() + time_offset});
+  }
+}
+
+// The numbers that a member has used outlive it. Otherwise members that are replaced in turn, while none gets a packet,
+// would start again at the initial number.
+void SrtGroupMember::inherit_anchors(Instant now) {
+  for (const Member& other : others_) {
+    // Until the other's last packets are due, this member may still get the same ones.
+    if (other.state.anchors.empty() || other.is_alive(state_.anchors.empty() ? now : now - options_.latency)) continue;
+    if (!state_.anchors.empty() && get_srt_distance(get_end(state_), get_end(other.state)) <= 0) continue;
+    state_.anchors = other.state.anchors;
+    state_.end_sequence = other.state.end_sequence;
+    send_time_ = kLongAgo;
   }
 }
 
@@ -157,9 +178,6 @@ Duration SrtGroupMember::get_base_delay() const {
 
 void SrtGroupMember::create_anchor(const HeldPacket& packet) {
   const SrtMemberState* furthest = state_.anchors.empty() ? nullptr : &state_;
-  const auto get_end = [](const SrtMemberState& state) {
-    return state.anchors.back().get_srt_sequence(state.end_sequence);
-  };
   for (const Member& other : others_) {
     if (!other.state.anchors.empty() &&
         (furthest == nullptr || get_srt_distance(get_end(*furthest), get_end(other.state)) > 0))
@@ -174,8 +192,9 @@ void SrtGroupMember::create_anchor(const HeldPacket& packet) {
                .epoch = packet.header.epoch,
                .first_sequence = packet.header.sequence,
                .first_srt_sequence = furthest != nullptr ? get_end(*furthest) : initial_sequence_,
-               .time_offset = sender_->get_stream_time(packet.due_time) + correction -
-                              packet.header.timestamp.time_since_epoch()});
+               .time_offset =
+                   sender_->get_stream_time(packet.due_time) + correction - packet.header.timestamp.time_since_epoch(),
+               .delay = packet.delay});
 }
 
 void SrtGroupMember::push_anchor(const SrtGroupAnchor& anchor) {

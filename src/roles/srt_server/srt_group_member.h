@@ -40,7 +40,9 @@ class SrtGroupMember {
   void record_acceptance(Instant now) { state_.acceptance_clock = now - get_time_origin(); }
 
   // Passes the payload on to the sender, at the next poll or once its anchor is known.
-  void add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload);
+  // `delay` is the network's, which `due_time` includes.
+  void add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload, Duration delay = {});
+  void set_other_edges(std::vector<SocketAddress> addresses) { options_.other_edges = std::move(addresses); }
   // Another member has chosen a different anchor at the same time, and keeps it. This one has to disconnect.
   bool has_conflict() const { return has_conflict_; }
 
@@ -50,12 +52,14 @@ class SrtGroupMember {
     PacketHeader header;
     Instant due_time;
     SrtPayload payload;
+    Duration delay{};
   };
 
   void exchange_states(Instant now);
   void send_state(Instant now);
   void choose_group(Instant now);
   void forward_packets(Instant now);
+  void inherit_anchors(Instant now);
   void adopt_anchor(const PacketHeader& header);
   bool is_anchored(const PacketHeader& header) const;
   bool has_preferred_member(Instant now) const;
@@ -63,7 +67,7 @@ class SrtGroupMember {
   void create_anchor(const HeldPacket& packet);
   void push_anchor(const SrtGroupAnchor& anchor);
 
-  const SrtGroupOptions options_;
+  SrtGroupOptions options_;
   SrtGroupBoard& board_;
   Network& network_;
   const SocketAddress local_address_;

@@ -1,11 +1,11 @@
-// One edge's part in calling a rights-holder's SRT listener. Both edges of the holder's grant have one, and tell each
-// other their states, so that one of them calls and the other takes over when it fails.
+// One edge's part in calling a rights-holder's SRT listener. The edges of all of the holder's grants elect one that
+// calls, and another takes over when it fails.
 #pragma once
 
 #include "core/config/network_config.h"
 #include "roles/protocol/unconnected_output.h"
 #include "roles/srt_server/srt_authenticator.h"
-#include "roles/srt_server/srt_group_board.h"
+#include "roles/srt_server/srt_edge_monitor.h"
 #include "transport/srt/srt_handshake.h"
 
 namespace feedrelay {
@@ -14,15 +14,22 @@ namespace feedrelay {
 struct SrtOutputHost {
   Network& network;
   SrtGroupBoard& board;
+  SrtEdgeMonitor& edge_monitor;
   SocketAddress call_address;   // The Route::local of calls.
   SocketAddress state_address;  // That of the messages to the other edge.
 };
 
 struct SrtOutputPlan {
   SrtAuthentication authentication;
-  std::vector<SocketAddress> other_edges;
   bool is_main_edge = false;
   Duration min_latency{};
+};
+
+// Why an edge has no plan.
+enum class SrtOutputObstacle : uint8_t {
+  kNone,            // The grant has not started, or the output is another region's.
+  kNoGrant,         // No edge calls.
+  kEdgeIneligible,  // Only other edges can call.
 };
 
 class SrtOutput {
@@ -32,16 +39,26 @@ class SrtOutput {
   ~SrtOutput();
 
   // Nullopt if this edge must not call. An open connection keeps its plan.
-  // `lacks_grant`: no edge calls.
-  void set_plan(Instant now, std::optional<SrtOutputPlan> plan, bool lacks_grant = false);
+  void set_plan(Instant now, std::optional<SrtOutputPlan> plan, SrtOutputObstacle obstacle = {});
+  // The current addresses of the other edges of get_plan's grant, and of the edges that may use another grant.
+  void set_edges(std::vector<SocketAddress> partners, std::vector<SocketAddress> other_candidates);
   // Returns the next deadline.
   Instant poll(Instant now);
   // `packet` is for get_socket_id.
   void receive(Instant now, const SrtPacket& packet);
+  // True if the listener is reachable. Its application sees the call only after conclude_call, which admission
+  // precedes.
+  bool awaits_admission() const { return caller_ && caller_->is_conclusion_deferred(); }
+  void conclude_call(Instant now);
   // Returns the terms once, when the listener has accepted. The connection then counts as open until end_connection.
   std::optional<SrtConnectionTerms> take_terms();
   void end_connection(Instant now, std::string reason = {});
 
+  // The socket ID of a call that has ended since the last use of this function, or 0.
+  uint32_t take_ended_socket_id() { return std::exchange(ended_socket_id_, 0); }
+
+  // That of the last connection, if it exceeded the plan's.
+  Duration get_expected_latency() const { return std::max(plan_ ? plan_->min_latency : 0s, last_latency_); }
   const OutputConfig& get_config() const { return config_; }
   const std::optional<SrtOutputPlan>& get_plan() const { return plan_; }
   // Of the current call or connection, or 0.
@@ -57,22 +74,30 @@ class SrtOutput {
  private:
   void set_stage(SrtMemberState::Stage stage);
   void start_call(Instant now);
-  void exchange_states(Instant now);
+  std::vector<SrtOutputState> exchange_states(Instant now);
+  void elect_caller(Instant now);
 
   const OutputConfig config_;
   const SrtOutputHost& host_;
+  const uint64_t output_id_;  // The same at all edges.
   std::optional<SrtOutputPlan> plan_;
+  SrtOutputObstacle obstacle_{};
+  std::vector<SocketAddress> partners_;
+  std::vector<SocketAddress> other_candidates_;
+  Instant candidate_time_ = kNever;  // When any edge was last known to be responsible.
+  Duration last_latency_{};
   Block key_{};
   SrtMemberState state_;  // kAccepted during a call, and kConfirmed during a connection.
   std::optional<SrtCaller> caller_;
   uint32_t socket_id_ = 0;
+  uint32_t ended_socket_id_ = 0;
   Instant call_time_ = kNever;
   Instant state_time_ = kNever;
   std::optional<SrtRejection> logged_rejection_;
   std::string end_reason_;  // Of the last call or connection.
   bool is_redundant_ = false;
   bool is_other_edge_connected_ = false;
-  bool lacks_grant_ = false;
+  bool lacks_edge_ = false;
 };
 
 }  // namespace feedrelay

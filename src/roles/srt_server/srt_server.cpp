@@ -21,6 +21,7 @@ constexpr Duration kMaxRequestAge = 2s;
 // After admission has refused a caller for lack of CPU time, none is admitted for this long.
 constexpr Duration kSaturationPause = 250ms;
 constexpr Duration kRefusalLogInterval = 1s;
+constexpr Duration kIsolationReviewInterval = 250ms;
 
 // An IPv6 host has a whole /64.
 std::array<uint8_t, 16> get_host_prefix(SocketAddress address) {
@@ -66,21 +67,26 @@ void SrtServerStatus::merge_status(const SrtServerStatus& other) {
 }
 
 SrtServer::SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-                     SrtServerOptions options, SrtGroupBoard& groups)
+                     SrtServerOptions options, SrtGroupBoard& groups, SrtEdgeMonitor& edge_monitor)
     : environment_(std::move(environment)),
       caller_network_(caller_network),
       config_(std::move(config)),
       options_(std::move(options)),
       groups_(groups),
+      edge_monitor_(edge_monitor),
       worker_network_(*environment_.network, subscriber_queue_),
       listener_(caller_network),
       token_key_(TokenKeys(environment_.credentials).derive_key(environment_.credentials.get_identity())),
-      output_host_{caller_network, groups, options_.call_address, options_.listen_address} {
+      output_host_{caller_network, groups, edge_monitor, options_.call_address, options_.listen_address} {
   update_outputs(environment_.start_time);
 }
 
 void SrtServer::set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
   config_ = std::move(config);
+  for (const auto& session : sessions_) {
+    if (SrtGroupMember* member = session->get_group_member())
+      member->set_other_edges(list_other_edges(session->get_grant().edges));
+  }
   update_outputs(now);
 }
 
@@ -95,6 +101,8 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
         handle_request(now, std::move(*request), packet->timestamp * 1us);
     } else if (packet && packet->type_word == SrtGroupBoard::kMessageType) {
       groups_.receive_state(now - caller_network_.get_receive_wait(), packet->body);
+    } else if (packet && packet->type_word == SrtEdgeMonitor::kMessageType) {
+      edge_monitor_.receive_message(now, caller_network_, route, packet->body);
     } else if (SrtSession* session = packet ? find_session(packet->destination_id) : nullptr;
                session != nullptr && session->get_request().route.remote == route.remote) {
       session->receive_from_caller(now, caller_network_.get_receive_wait(), *packet);
@@ -107,7 +115,7 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
 // The second round lets each side answer the other without waiting for the next wake-up.
 Instant SrtServer::poll(Instant now) {
   Instant deadline = kNever;
-  const Instant output_deadline = poll_outputs(now);
+  const Instant review_deadline = review_isolation(now);
   for (int round = 0; round < 2 && (round == 0 || !worker_queue_.is_empty()); ++round) {
     worker_queue_.deliver_datagrams([&](uint32_t id, std::span<const Datagram> datagrams) {
       worker_->receive(now, {.remote = make_local_address(id)}, datagrams);
@@ -118,7 +126,8 @@ Instant SrtServer::poll(Instant now) {
     });
     deadline = std::min(deadline, poll_sessions(now));
   }
-  return worker_queue_.is_empty() ? std::min(deadline, output_deadline) : now;
+  deadline = std::min({deadline, review_deadline, poll_outputs(now)});
+  return worker_queue_.is_empty() ? deadline : now;
 }
 
 void SrtServer::close_sessions(Instant now) {
@@ -191,8 +200,7 @@ void SrtServer::finish_login(Instant now, const SrtRequest& request, const SrtLo
   while (options.socket_id == 0 || find_session(options.socket_id) != nullptr)
     options.socket_id = load_big_endian(generate_secret_block().data()) % SrtGroup::kIdFlag;
   if (const FeedConfig* feed = config_->find_feed(login.feed)) {
-    options.latency =
-        std::max(options.latency, choose_min_srt_latency(config_->delay, feed->bitrate, request.handshake.flow_window));
+    options.latency = std::max(options.latency, choose_min_srt_latency(config_->delay, feed->bitrate, request));
   }
   if (request.handshake.group) options.group_member = create_group_member(now, options);
   add_session(now, std::move(options));
@@ -229,15 +237,15 @@ std::unique_ptr<SrtGroupMember> SrtServer::create_group_member(Instant now, cons
   const SrtGrant& grant = *session.authentication.grant;
   SrtGroupOptions options{.feed = session.feed,
                           .secret = grant.edge_secret,
-                          .other_edges = list_other_edges(grant),
+                          .other_edges = list_other_edges(grant.edges),
                           .latency = session.latency,
                           .member_id = load_integer<uint64_t>(generate_secret_block().data())};
   return std::make_unique<SrtGroupMember>(now, session.request, std::move(options), groups_, caller_network_);
 }
 
-std::vector<SocketAddress> SrtServer::list_other_edges(const SrtGrant& grant) const {
+std::vector<SocketAddress> SrtServer::list_other_edges(const std::vector<std::string>& names) const {
   std::vector<SocketAddress> addresses;
-  for (const std::string& name : grant.edges) {
+  for (const std::string& name : names) {
     const NodeConfig* edge = config_->find_node(name);
     if (edge != nullptr && edge->srt_address && name != environment_.credentials.get_identity().name)
       addresses.push_back(edge->get_srt_dial_address());
@@ -257,6 +265,23 @@ void SrtServer::refuse_request(Instant now, const SrtRequest& request, const Srt
 SrtSession* SrtServer::find_session(uint32_t socket_id) const {
   const auto entry = sessions_by_id_.find(socket_id);
   return entry != sessions_by_id_.end() ? entry->second : nullptr;
+}
+
+// Keepalives would hold a receiver at an edge that has nothing to send. If the other edge has no gateway either, the
+// receiver stays, because it may never call again. A group uses its other member anyway.
+Instant SrtServer::review_isolation(Instant now) {
+  if (sessions_.empty()) return kNever;
+  if (now < isolation_review_time_) return isolation_review_time_;
+  isolation_review_time_ = now + kIsolationReviewInterval;
+  if (!edge_monitor_.is_isolated()) return isolation_review_time_;
+  for (const auto& session : sessions_) {
+    if (session->get_group_member() == nullptr && session->get_sender() != nullptr &&
+        edge_monitor_.has_better_edge(now, caller_network_, options_.listen_address,
+                                      list_other_edges(session->get_grant().edges)) &&
+        session->get_last_slot() < now)
+      session->close(now, "edge_isolated", "edge_isolated");
+  }
+  return isolation_review_time_;
 }
 
 Instant SrtServer::poll_sessions(Instant now) {
@@ -280,6 +305,7 @@ void SrtServer::record_end(Instant now, const SrtSession& session) {
   for (const auto& output : outputs_) {
     if (output->get_socket_id() == socket_id) output->end_connection(now, session.get_close_reason());
   }
+  if (session.is_outgoing() && session.is_admitted() && session.get_sender() == nullptr) return;
   const SrtSender* sender = session.is_admitted() ? session.get_sender() : nullptr;
   if (sender != nullptr) {
     ++status_.accepted_calls;

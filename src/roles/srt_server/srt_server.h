@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 
 #include "roles/srt_server/srt_output.h"
 #include "roles/srt_server/srt_session.h"
@@ -42,9 +43,9 @@ struct SrtServerOptions {
 class SrtServer final : public Node {
  public:
   // `environment` is the worker's, with its real network. `caller_network` has the SRT ports. All workers share
-  // `groups`.
+  // `groups` and `edge_monitor`.
   SrtServer(Environment environment, Network& caller_network, std::shared_ptr<const NetworkConfig> config,
-            SrtServerOptions options, SrtGroupBoard& groups);
+            SrtServerOptions options, SrtGroupBoard& groups, SrtEdgeMonitor& edge_monitor);
 
   // The worker has to send through this.
   Network& get_worker_network() { return worker_network_; }
@@ -68,27 +69,31 @@ class SrtServer final : public Node {
   void handle_request(Instant now, SrtRequest request, Duration age);
   void finish_login(Instant now, const SrtRequest& request, const SrtLogin& login, SrtLoginResult result);
   std::unique_ptr<SrtGroupMember> create_group_member(Instant now, const SrtSessionOptions& session);
-  std::vector<SocketAddress> list_other_edges(const SrtGrant& grant) const;
+  std::vector<SocketAddress> list_other_edges(const std::vector<std::string>& names) const;
   bool check_latency(const SocketAddress& address, const std::string& holder, Duration latency);
   void add_session(Instant now, SrtSessionOptions options);
   void refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal);
   SrtSession* find_session(uint32_t socket_id) const;
+  Instant review_isolation(Instant now);
   Instant poll_sessions(Instant now);
   void record_end(Instant now, const SrtSession& session);
 
   // In srt_server_outputs.cpp.
   void update_outputs(Instant now);
   void request_plans();
+  void update_plan(Instant now, SrtOutput& output, const SrtLoginResult& result);
+  SrtOutputObstacle find_obstacle(const SrtLoginResult& result, const std::set<std::string>& grant_edges) const;
   std::optional<SrtOutputPlan> create_plan(const OutputConfig& output, const SrtAuthentication& authentication) const;
   void receive_answer(Instant now, const Route& route, const SrtPacket& packet);
   Instant poll_outputs(Instant now);
-  void connect_output(Instant now, SrtOutput& output, SrtConnectionTerms terms);
+  bool advance_call(Instant now, SrtOutput& output);
 
   const Environment environment_;
   Network& caller_network_;
   std::shared_ptr<const NetworkConfig> config_;
   const SrtServerOptions options_;
   SrtGroupBoard& groups_;
+  SrtEdgeMonitor& edge_monitor_;
   LocalQueue worker_queue_;
   LocalQueue subscriber_queue_;
   DivertingNetwork worker_network_;
@@ -107,6 +112,7 @@ class SrtServer final : public Node {
   Instant next_log_time_ = kLongAgo;                                 // Of a refusal of an unauthenticated caller.
   const SrtOutputHost output_host_;
   std::vector<std::shared_ptr<SrtOutput>> outputs_;
+  Instant isolation_review_time_ = kLongAgo;
   Instant plan_time_ = kNever;
   bool is_stopping_ = false;
 };

@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kVerdictTimeout = 2500ms;
 // The subscriber is created before the round trip is known. The sender holds what is released too early.
 constexpr Duration kOneWayDelayAllowance = 150ms;
-constexpr double kTypicalPayloadBytes = 1316;
 
 constexpr std::string_view kEdgeUnreachableReason = "edge_unreachable";
 
@@ -33,43 +32,68 @@ Environment create_subscriber_environment(Instant now, const Environment& edge, 
                                           const SrtSessionOptions& options) {
   return {.network = &network,
           .credentials = options.authentication.grant->credentials,
-          .seed = mix_bits(edge.seed + options.socket_id),
+          .seed = mix_bits(mix_bits(edge.seed + options.socket_id) + static_cast<uint64_t>(options.latency.count())),
           .start_time = now,
           .start_wall_time = edge.get_wall_time(now),
           .read_host_clock = edge.read_host_clock};
 }
 
-// The network keeps at least half of the delay for its own repairs.
 Duration choose_release_lead(const SrtSessionOptions& options) {
-  return std::min(options.latency + kOneWayDelayAllowance, options.delay / 2);
+  return std::min(options.latency + kOneWayDelayAllowance, options.delay);
 }
 
 SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
   const Duration lead = choose_release_lead(options);
+  // Whatever the latency, the network keeps most of the delay for its own repairs.
+  const Duration hole_lead = std::min(lead, options.delay / 2) / 3;
   return {
       .feed = options.feed,
       .release_granularity = get_srt_send_interval(options.latency),
       .pinned_edge =
           PinnedEdge{{edge.credentials.get_identity().name, {kEdgeRoute.remote}}, options.receiver_id, options.ticket},
-      .early_release = EarlyRelease{lead, lead / 3}};
+      .early_release = EarlyRelease{lead, hole_lead}};
 }
 
 }  // namespace
 
-Duration choose_min_srt_latency(Duration delay, DataRate bitrate, uint32_t flow_window) {
-  return std::min(delay * 3 / 10, bitrate.get_duration(kTypicalPayloadBytes * flow_window / 2));
+Duration choose_min_srt_latency(Duration delay, DataRate bitrate, const SrtRequest& request) {
+  const size_t capacity = get_srt_payload_capacity(request.handshake.mss_bytes, request.route.remote);
+  const size_t part_count = (kSrtLivePayloadBytes + capacity - 1) / capacity;
+  const size_t buffer_bytes = kSrtLivePayloadBytes * request.handshake.flow_window / part_count;
+  return std::min(delay * 3 / 10, bitrate.get_duration(static_cast<double>(buffer_bytes) / 2));
 }
 
 SrtSession::SrtSession(Instant now, SrtSessionOptions options, const Environment& edge, LocalQueue& edge_queue,
                        Network& network)
     : options_(std::move(options)),
-      release_lead_(choose_release_lead(options_)),
+      edge_(edge),
       network_(network),
       local_network_(options_.socket_id, edge_queue),
-      subscriber_(create_subscriber_environment(now, edge, local_network_, options_),
-                  create_subscriber_options(edge, options_), *this),
       verdict_deadline_(now + kVerdictTimeout) {
-  if (options_.call_terms) sender_.emplace(now, *options_.call_terms, network_);
+  start_subscriber(now);
+}
+
+void SrtSession::start_subscriber(Instant now) {
+  release_lead_ = choose_release_lead(options_);
+  SubscriberListener& listener = *this;
+  subscriber_ = std::make_unique<Subscriber>(create_subscriber_environment(now, edge_, local_network_, options_),
+                                             create_subscriber_options(edge_, options_), listener);
+  deadline_ = subscriber_deadline_ = kLongAgo;
+}
+
+void SrtSession::connect_listener(Instant now, SrtConnectionTerms terms) {
+  // The lead has to cover the listener's latency. The second subscriber inherits the first one's admission.
+  if (terms.latency > options_.latency) {
+    subscriber_->close();
+    subscriber_->poll(now);
+    pending_payloads_.clear();
+    options_.latency = terms.latency;
+    start_subscriber(now);
+  }
+  sender_.emplace(now, std::move(terms), network_);
+  for (auto& [slot, payload] : std::exchange(pending_payloads_, {}))
+    sender_->add_payload(now, slot, std::move(payload));
+  update_deadline();
 }
 
 void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket& packet) {
@@ -79,19 +103,19 @@ void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket
 }
 
 void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagrams) {
-  subscriber_.receive(now, kEdgeRoute, datagrams);
+  subscriber_->receive(now, kEdgeRoute, datagrams);
   deadline_ = subscriber_deadline_ = now;
 }
 
 void SrtSession::repeat_acceptance(Instant now) {
   if (options_.group_member) options_.group_member->record_acceptance(now);
   const uint32_t group_id = options_.group_member ? options_.group_member->get_group_id() : 0;
-  if (sender_ && !options_.call_terms)
+  if (sender_ && !options_.is_outgoing)
     options_.request.send_acceptance(now, network_, sender_->get_terms(), options_.socket_id, group_id);
 }
 
 void SrtSession::poll(Instant now) {
-  if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_.poll(now);
+  if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_->poll(now);
   if (!close_reason_.empty())
     return close(now, close_reason_, close_reason_ == kEdgeUnreachableReason ? kEdgeUnreachableReason : "");
   if (SrtGroupMember* member = options_.group_member.get()) {
@@ -118,8 +142,9 @@ std::string_view SrtSession::find_disconnect_reason(SrtCloseReason reason) const
     case SrtCloseReason::kClosedLocally:
       return "";
     case SrtCloseReason::kClosedByPeer:
-      return options_.call_terms ? kClosedByListenerReason : "";
+      return options_.is_outgoing ? kClosedByListenerReason : "";
     case SrtCloseReason::kIdleTimeout:
+    case SrtCloseReason::kAcknowledgementTimeout:
       return "receiver_silent";
     case SrtCloseReason::kKeyUnconfirmed:
       return "key_unconfirmed";
@@ -135,11 +160,11 @@ void SrtSession::close(Instant now, const std::string& reason, std::string_view 
   disconnect_reason_ = disconnect_reason;
   if (sender_) {
     sender_->close(now);
-  } else {
+  } else if (!options_.is_outgoing) {
     options_.request.send_rejection(network_, to_rejection(reason));
   }
-  subscriber_.close();
-  subscriber_.poll(now);
+  subscriber_->close();
+  subscriber_->poll(now);
 }
 
 void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
@@ -149,13 +174,16 @@ void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
     return;
   }
   is_admitted_ = true;
-  if (!options_.group_member && !sender_) accept_caller(now);
+  if (options_.is_outgoing) {
+    verdict_deadline_ = kNever;  // The call has its own timeout.
+  } else if (!options_.group_member && !sender_) {
+    accept_caller(now);
+  }
 }
 
 void SrtSession::accept_caller(Instant now) {
   SrtGroupMember* member = options_.group_member.get();
-  const Instant time_origin =
-      member != nullptr ? member->get_time_origin() : choose_srt_time_origin(now, options_.latency);
+  const Instant time_origin = member != nullptr ? member->get_time_origin() : now;
   sender_.emplace(now, options_.request.create_terms(options_.latency, time_origin, options_.authentication.keys),
                   network_);
   if (member != nullptr) member->attach_sender(*sender_);
@@ -165,17 +193,21 @@ void SrtSession::accept_caller(Instant now) {
 void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                             const MediaKey& key) {
   // With a very short delay, a member may still be choosing its group.
-  if (!sender_) accept_caller(now);
+  if (!sender_ && !options_.is_outgoing) accept_caller(now);
   const Instant first_slot = deadline - kMaxReleaseLateness;
   const WallTime first_timestamp = packets.front()->get_header().timestamp;
   for (const Packet* packet : packets) {
     const Instant slot = first_slot + (packet->get_header().timestamp - first_timestamp);
     SrtPayload payload = options_.plaintexts->get_payload(*packet, key);
     if (options_.group_member) {
-      options_.group_member->add_packet(packet->get_header(), slot, std::move(payload));
-    } else {
+      options_.group_member->add_packet(packet->get_header(), slot, std::move(payload),
+                                        subscriber_->get_feed().get_parameters().delay);
+    } else if (sender_) {
       sender_->add_payload(now, slot, std::move(payload));
+    } else {
+      pending_payloads_.emplace_back(slot, std::move(payload));
     }
+    last_slot_ = slot;
   }
 }
 

@@ -12,7 +12,7 @@ namespace feedrelay {
 
 // The latency of a caller that asks for less. The output is due at the slot in any case, so more latency costs only
 // the decoder's buffer, of which it may fill half.
-Duration choose_min_srt_latency(Duration delay, DataRate bitrate, uint32_t flow_window);
+Duration choose_min_srt_latency(Duration delay, DataRate bitrate, const SrtRequest& request);
 
 struct SrtSessionOptions {
   uint32_t socket_id = 0;  // Also the ID of its local address.
@@ -25,8 +25,8 @@ struct SrtSessionOptions {
   std::shared_ptr<PlaintextCache> plaintexts;
   std::optional<ResumptionTicket> ticket;        // Of the edge, for the holder.
   std::unique_ptr<SrtGroupMember> group_member;  // Null unless the request has a group.
-  // Set if the edge has called. `request` then has only the route and the socket ID.
-  std::optional<SrtConnectionTerms> call_terms;
+  // The edge calls. `request` then has only the address and this end's socket ID, and `latency` is an expectation.
+  bool is_outgoing = false;
 };
 
 class SrtSession final : private SubscriberListener {
@@ -36,6 +36,8 @@ class SrtSession final : private SubscriberListener {
 
   void receive_from_caller(Instant now, Duration wait, const SrtPacket& packet);
   void receive_from_edge(Instant now, std::span<const Datagram> datagrams);
+  // Of an outgoing session that is admitted: the listener has accepted the call.
+  void connect_listener(Instant now, SrtConnectionTerms terms);
   // The caller has repeated its request.
   void repeat_acceptance(Instant now);
   void poll(Instant now);
@@ -46,6 +48,12 @@ class SrtSession final : private SubscriberListener {
   Instant get_deadline() const { return deadline_; }
   bool is_admitted() const { return is_admitted_; }
   bool is_closed() const { return is_closed_; }
+  bool is_outgoing() const { return options_.is_outgoing; }
+  // Of the newest released packet.
+  Instant get_last_slot() const { return last_slot_; }
+  const SrtGrant& get_grant() const { return *options_.authentication.grant; }
+  // Null unless the caller is a group.
+  SrtGroupMember* get_group_member() const { return options_.group_member.get(); }
   const SrtRequest& get_request() const { return options_.request; }
   const std::string& get_holder() const { return options_.authentication.grant->credentials.get_identity().name; }
   const std::string& get_feed() const { return options_.feed; }
@@ -64,19 +72,24 @@ class SrtSession final : private SubscriberListener {
   OutputLosses get_output_losses() const override;
   std::optional<Duration> get_release_lead() const override { return release_lead_; }
   uint32_t get_host_id() const override { return options_.receiver_id; }
+  bool has_receiver() const override { return sender_ || !options_.is_outgoing; }
   std::vector<OutputFault> take_output_faults() override;
   std::optional<OutputEnd> finish_output(Instant now) override;
   std::string_view find_disconnect_reason(SrtCloseReason reason) const;
+  void start_subscriber(Instant now);
   void accept_caller(Instant now);
   void update_deadline();
 
   SrtSessionOptions options_;
-  const Duration release_lead_;
+  const Environment& edge_;
+  Duration release_lead_{};
   Network& network_;
   LocalNetwork local_network_;
   std::optional<SrtSender> sender_;
-  Subscriber subscriber_;
-  const Instant verdict_deadline_;
+  std::unique_ptr<Subscriber> subscriber_;
+  std::vector<std::pair<Instant, SrtPayload>> pending_payloads_;  // With their slots, until the listener accepts.
+  Instant last_slot_ = kLongAgo;
+  Instant verdict_deadline_;
   Instant subscriber_deadline_ = kLongAgo;
   Instant group_deadline_ = kNever;
   Instant deadline_ = kLongAgo;

@@ -49,7 +49,8 @@ SrtConnectionTerms SrtRequest::create_terms(Duration latency, Instant time_origi
           .flow_window = handshake.flow_window,
           .latency = std::chrono::milliseconds(to_latency_field(latency)),
           .time_origin = time_origin,
-          .keys = std::move(keys)};
+          .keys = std::move(keys),
+          .peer = handshake.capabilities.value_or(SrtCapabilities{})};
 }
 
 void SrtRequest::send_acceptance(Instant now, Network& network, const SrtConnectionTerms& terms, uint32_t socket_id,
@@ -67,6 +68,8 @@ void SrtRequest::send_acceptance(Instant now, Network& network, const SrtConnect
       .is_response = true,
       .key_material = handshake.key_material,
       .group = handshake.group};
+  if (response.capabilities && !terms.peer.has_flag(SrtCapabilities::kFlagsRetransmissions))
+    response.capabilities->flags &= ~SrtCapabilities::kFlagsRetransmissions;
   if (response.group) response.group->id = group_id | SrtGroup::kIdFlag;
   response.send(network, route, to_srt_timestamp(now - terms.time_origin), handshake.socket_id);
 }
@@ -109,16 +112,16 @@ uint32_t SrtListener::make_cookie(Instant time, const Route& route) {
 SrtCaller::SrtCaller(Instant now, SrtCallerOptions options, Network& network)
     : options_(std::move(options)),
       network_(network),
-      request_{.version = 4,
-               .extension_field = SrtHandshake::kDatagramSocket,
-               .initial_sequence = options_.initial_sequence & kSrtSequenceMask,
-               .socket_id = options_.socket_id},
-      time_origin_(choose_srt_time_origin(now, kMaxLatency)),
+      request_{.version = 4, .extension_field = SrtHandshake::kDatagramSocket, .socket_id = options_.socket_id},
       timeout_(now + kCallTimeout) {}
 
 void SrtCaller::receive(Instant now, const SrtPacket& packet) {
   const std::optional<SrtHandshake> response = parse_handshake(packet);
-  if (!response || packet.destination_id != options_.socket_id || terms_ || rejection_) return;
+  if (!response || terms_ || rejection_ || is_conclusion_deferred()) return;
+  // libsrt 1.3.0 leaves the destination of its conclusion at 0.
+  if (packet.destination_id != options_.socket_id &&
+      (packet.destination_id != 0 || response->initial_sequence != get_initial_sequence()))
+    return;
   if (response->type >= 1000 && response->type <= INT32_MAX) {
     rejection_ = SrtRejection{response->type};
   } else if (response->type != request_.type) {
@@ -128,7 +131,9 @@ void SrtCaller::receive(Instant now, const SrtPacket& packet) {
   } else if (response->version < 5 || response->extension_field != SrtHandshake::kMagic) {
     rejection_ = SrtRejection::kVersion;
   } else {
-    round_trip_ = now - send_time_;
+    const auto index = static_cast<size_t>(get_srt_distance(get_initial_sequence(), response->initial_sequence));
+    round_trip_ = now - (index < induction_times_.size() ? induction_times_[index] : send_time_);
+    request_.initial_sequence = get_initial_sequence();
     request_.version = 5;
     request_.type = SrtHandshake::kConclusion;
     request_.cookie = response->cookie;
@@ -141,22 +146,38 @@ void SrtCaller::receive(Instant now, const SrtPacket& packet) {
 }
 
 Instant SrtCaller::poll(Instant now) {
+  if (is_conclusion_deferred()) return kNever;
   if (now >= timeout_ && !terms_ && !rejection_) rejection_ = SrtRejection::kTimeout;
   if (terms_ || rejection_) return kNever;
   if (now >= send_time_ + kRetransmissionInterval) {
     send_time_ = now;
-    request_.send(network_, options_.route, to_srt_timestamp(now - time_origin_), 0);
+    if (request_.type == SrtHandshake::kInduction) {
+      // The response repeats this field, and so tells which induction it answers.
+      request_.initial_sequence =
+          static_cast<uint32_t>(get_initial_sequence() + induction_times_.size()) & kSrtSequenceMask;
+      induction_times_.push_back(now);
+    } else if (!time_origin_) {
+      time_origin_ = now;
+    }
+    request_.send(network_, options_.route, to_srt_timestamp(now - time_origin_.value_or(now)), 0);
   }
   return std::min(timeout_, send_time_ + kRetransmissionInterval);
 }
 
+void SrtCaller::send_conclusion(Instant now) {
+  options_.defers_conclusion = false;
+  timeout_ = now + kCallTimeout;
+  poll(now);
+}
+
 void SrtCaller::conclude(const SrtHandshake& response) {
+  if (!time_origin_) return;
   rejection_ = check_conclusion(response);
   if (!rejection_ && response.key_material != request_.key_material)
     rejection_ = options_.keys ? SrtRejection::kWrongPassphrase : SrtRejection::kEncryptionMismatch;
   if (rejection_) return;
   terms_ = SrtRequest{options_.route, response}.create_terms(
-      std::max(options_.min_latency, get_receive_latency(response)), time_origin_, options_.keys);
+      std::max(options_.min_latency, get_receive_latency(response)), *time_origin_, options_.keys);
   terms_->initial_sequence = request_.initial_sequence;
   terms_->round_trip = round_trip_;
 }

@@ -44,6 +44,7 @@ struct SrtCallerOptions {
   Duration min_latency = 120ms;
   std::optional<SrtKeys> keys;
   std::optional<SrtGroup> group;
+  bool defers_conclusion = false;  // Until SrtCaller::send_conclusion.
 };
 
 // Calls a listening receiver.
@@ -55,18 +56,26 @@ class SrtCaller {
   // Returns the next deadline.
   Instant poll(Instant now);
 
+  // True if the listener has answered the induction, of which its application learns nothing.
+  bool is_conclusion_deferred() const {
+    return options_.defers_conclusion && request_.type == SrtHandshake::kConclusion;
+  }
+  void send_conclusion(Instant now);
+
   // At most one of these is ever set.
   const std::optional<SrtConnectionTerms>& get_terms() const { return terms_; }
   std::optional<SrtRejection> get_rejection() const { return rejection_; }
 
  private:
+  uint32_t get_initial_sequence() const { return options_.initial_sequence & kSrtSequenceMask; }
   void conclude(const SrtHandshake& response);
 
   SrtCallerOptions options_;
   Network& network_;
   SrtHandshake request_;
-  const Instant time_origin_;
-  const Instant timeout_;
+  std::optional<Instant> time_origin_;  // Of the first conclusion.
+  Instant timeout_;
+  std::vector<Instant> induction_times_;
   Instant send_time_ = kLongAgo;
   Duration round_trip_{};
   std::optional<SrtConnectionTerms> terms_;

@@ -16,11 +16,13 @@ std::vector<Buffer> SrtKeySchedule::take_announcements(Instant now) {
   if (now < announcement_time_) return messages;
   announcement_time_ = now + kAnnouncementInterval;
   ++round_count_;
+  // gosrt before 0.17 ignores an announcement with the same index as the last one, so each round names both indexes.
+  if (current_key_) messages.push_back(encode_announcement(*current_key_));
   if (current_key_ != announced_key_) {
     if (announcement_.empty()) announcement_ = announce_new_key(announced_key_);
     messages.push_back(announcement_);
   }
-  if (sample_count_ < kRoundTripSampleCount) {
+  if (sample_count_ < kRoundTripSampleCount || !current_key_) {
     probes_.push_back({now, announce_new_key(SrtKeyIndex::kEven)});
     messages.push_back(probes_.back().key_material);
   }
@@ -57,9 +59,13 @@ void SrtKeySchedule::count_packets(Instant now, size_t count, bool uses_previous
   announcement_time_ = now;
 }
 
-// A libsrt caller that has received no data yet fails to unwrap a message with both keys.
 Buffer SrtKeySchedule::announce_new_key(SrtKeyIndex index) {
   keys_.replace_key(index);
+  return encode_announcement(index);
+}
+
+// A libsrt caller that has received no data yet fails to unwrap a message with both keys.
+Buffer SrtKeySchedule::encode_announcement(SrtKeyIndex index) const {
   SrtKeys single_key = keys_;
   single_key.stream_keys[1 - static_cast<size_t>(index)].clear();
   return single_key.encode_key_material();

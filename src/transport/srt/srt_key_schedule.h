@@ -39,6 +39,7 @@ class SrtKeySchedule {
   };
 
   Buffer announce_new_key(SrtKeyIndex index);
+  Buffer encode_announcement(SrtKeyIndex index) const;
 
   SrtKeys keys_;
   const uint64_t refresh_packet_count_;

@@ -108,6 +108,7 @@ struct SrtCapabilities {
   uint16_t receive_latency_ms = 0;
   uint16_t send_latency_ms = 0;
 
+  bool has_flag(uint32_t flag) const { return (flags & flag) != 0; }
   bool operator==(const SrtCapabilities&) const = default;
 };
 

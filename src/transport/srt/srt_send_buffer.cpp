@@ -20,6 +20,10 @@ constexpr int kInitialRepairCredit = 32;
 // connection at a packet that does not fit in its buffer, so the window leaves room for those of an idle timeout.
 constexpr Duration kWindowProbeInterval = 100ms;
 constexpr uint32_t kWindowReserve = 64;
+// Of a receiver that skips no packet: bounds the buffer, and outlasts any outage that the connection survives.
+constexpr Duration kMaxPacketLateness = 2 * kSrtIdleTimeout;
+// Such a receiver's overdue packets are spread over this time.
+constexpr Duration kOverdueRepairTime = 100ms;
 
 }  // namespace
 
@@ -32,10 +36,11 @@ void SrtSendBuffer::add_payload(SrtPayload payload, Instant send_time, Instant d
   if (size == 0) return;  // SRT has no empty packets.
   ++counters_.unwritten_payloads;
   counters_.unwritten_bytes += size;
-  if (size <= max_payload_bytes_) return waiting_.push_back(std::move(entry));
+  const size_t max_bytes = index != kNoIndex ? max_payload_bytes_ : std::min(max_payload_bytes_, kSrtLivePayloadBytes);
+  if (size <= max_bytes) return waiting_.push_back(std::move(entry));
   if (index != kNoIndex) return count_loss(entry, Kind::kReceiverFull);
-  const bool can_align = size % kTsPacketBytes == 0 && max_payload_bytes_ >= kTsPacketBytes;
-  const size_t part_bytes = can_align ? max_payload_bytes_ / kTsPacketBytes * kTsPacketBytes : max_payload_bytes_;
+  const bool can_align = size % kTsPacketBytes == 0 && max_bytes >= kTsPacketBytes;
+  const size_t part_bytes = can_align ? max_bytes / kTsPacketBytes * kTsPacketBytes : max_bytes;
   for (size_t offset = 0; offset < size; offset += part_bytes) {
     entry.offset = static_cast<uint16_t>(offset);
     entry.size = static_cast<uint16_t>(std::min(part_bytes, size - offset));
@@ -58,6 +63,7 @@ void SrtSendBuffer::acknowledge(Instant arrival_time, int64_t end_index, std::op
     confirmation = {entry.due_time, confirmation.payload_count + 1, confirmation.byte_count + entry.payload->size()};
   }
   has_acknowledgement_ |= has_progress;
+  if (has_progress) progress_time_ = arrival_time;
   if (free_window) free_window_ = std::min(*free_window, flow_window_);
   counters_.unwritten_payloads -= confirmation.payload_count;
   counters_.unwritten_bytes -= confirmation.byte_count;
@@ -96,7 +102,7 @@ size_t SrtSendBuffer::report_loss(Instant now, Instant arrival_time, int64_t beg
     entry.is_reported = true;
     // An earlier report was sent before the last retransmission could arrive.
     const bool is_current = entry.send_count == 1 || arrival_time - entry.send_time >= timing.round_trip;
-    if (is_current && can_arrive(now, entry)) queue_repair(entry);
+    if (is_current && is_repairable(now, entry)) queue_repair(entry);
   }
   return position - begin;
 }
@@ -114,21 +120,44 @@ void SrtSendBuffer::find_overdue_packets(Instant input_time) {
 void SrtSendBuffer::expire_packets(Instant now, Instant input_time, bool is_blocked) {
   find_overdue_packets(input_time);
   // Until then a loss report may tell what has become of them.
-  for (; !sent_.empty() && sent_.front().due_time + kSrtIdleTimeout < input_time; sent_.pop_front())
+  for (; drops_late_packets_ && !sent_.empty() && sent_.front().due_time + kSrtIdleTimeout < input_time;
+       sent_.pop_front())
     count_loss(sent_.front(), classify_shortage());
   const bool has_waited = std::exchange(was_blocked_, is_blocked) || is_blocked;
   for (; !waiting_.empty() && !can_arrive(now, waiting_.front()); waiting_.pop_front())
     count_loss(waiting_.front(), has_waited ? classify_shortage() : Kind::kLate);
 
-  // Only a later packet reveals a loss to the receiver, and not every receiver repeats its reports.
+  if (!repeats_loss_reports_) queue_unacknowledged_packets(now);
+  // Only a later packet reveals a loss to the receiver.
   const Duration timeout = get_acknowledgement_timeout();
   if (sent_.empty() || now - timeout_repair_time_ < timeout) return;
   for (Entry* entry : {&sent_.front(), &sent_.back()}) {
-    if (now - entry->send_time < timeout || !can_arrive(now, *entry)) continue;
+    if (now - entry->send_time < timeout || !is_repairable(now, *entry)) continue;
     entry->has_timed_out |= entry == &sent_.front();
     timeout_repair_time_ = now;
     repair_credit_ = std::max(repair_credit_, 0) + 1;
     queue_repair(*entry);
+  }
+}
+
+// The receiver reports each loss once, and that report or the retransmission may be lost. So, like libsrt, this sends
+// all unacknowledged packets again when the acknowledgements stall.
+void SrtSendBuffer::queue_unacknowledged_packets(Instant now) {
+  const Duration timeout = get_acknowledgement_timeout();
+  if (now - scan_time_ < timeout / 2) return;
+  scan_time_ = now;
+  const auto needs_repair = [&](const Entry& entry) {
+    return now - entry.send_time >= timeout && is_repairable(now, entry);
+  };
+  // The link may be cut unless feedback has arrived since the last round, so the credit for one more round is kept.
+  const int64_t count = std::ranges::count_if(sent_, needs_repair);
+  const bool is_blind_round = count > 0 && now - progress_time_ >= timeout &&
+                              (feedback_time_ > blind_repair_time_ || repair_credit_ >= count + std::ssize(sent_));
+  if (is_blind_round) blind_repair_time_ = now;
+  for (Entry& entry : sent_) {
+    if (!needs_repair(entry) || !(entry.is_reported || is_blind_round)) continue;
+    entry.has_timed_out = true;
+    queue_repair(entry);
   }
 }
 
@@ -140,9 +169,9 @@ void SrtSendBuffer::take_transmissions(Instant now, size_t max_count, std::optio
     if (position == sent_.size() || sent_[position].index != repair_queue_.front()) continue;
     Entry& entry = sent_[position];
     entry.is_repair_queued = false;
-    if (!can_arrive(now, entry)) continue;
+    if (!is_repairable(now, entry)) continue;
     // With little time for further rounds, a copy replaces one.
-    const bool is_urgent = entry.due_time - now < 3 * get_acknowledgement_timeout();
+    const bool is_urgent = can_arrive(now, entry) && entry.due_time - now < 3 * get_acknowledgement_timeout();
     const int count = is_urgent && repair_credit_ > 1 + std::ssize(repair_queue_) ? 2 : 1;
     output.insert(output.end(), static_cast<size_t>(count), {&entry, true});
     repair_credit_ -= count;
@@ -179,7 +208,8 @@ std::optional<Duration> SrtSendBuffer::get_burst_interval(Instant now, size_t bu
   auto count = static_cast<int64_t>(std::min(repair_queue_.size(), static_cast<size_t>(std::max(repair_credit_, 0))));
   Duration remaining = Duration::max();
   if (const size_t position = count > 0 ? find_position(repair_queue_.front()) : sent_.size(); position < sent_.size())
-    remaining = (sent_[position].due_time - now) / 4;
+    remaining = drops_late_packets_ || can_arrive(now, sent_[position]) ? (sent_[position].due_time - now) / 4
+                                                                        : kOverdueRepairTime;
   if (!waiting_.empty() && waiting_.front().send_time <= now && !was_blocked_) {
     const Entry& oldest = waiting_.front();
     count += std::ranges::partition_point(waiting_, [&](const Entry& entry) { return entry.send_time <= now; }) -
@@ -204,9 +234,15 @@ void SrtSendBuffer::abandon_packets(Instant end_time) {
   waiting_.clear();
 }
 
-int64_t SrtSendBuffer::find_first_pending_index(Instant now) const {
-  const auto first = std::ranges::partition_point(sent_, [&](const Entry& entry) { return entry.due_time < now; });
+int64_t SrtSendBuffer::find_first_repairable_index(Instant now, int64_t begin_index) const {
+  const auto first = std::ranges::partition_point(sent_, [&](const Entry& entry) {
+    return drops_late_packets_ ? entry.due_time < now : entry.index < begin_index;
+  });
   return first != sent_.end() ? first->index : next_index_;
+}
+
+bool SrtSendBuffer::has_acknowledgement_timed_out(Instant input_time) const {
+  return !drops_late_packets_ && !sent_.empty() && sent_.front().due_time + kMaxPacketLateness < input_time;
 }
 
 uint32_t SrtSendBuffer::get_window_reserve() const { return std::min(kWindowReserve, flow_window_ / 4); }

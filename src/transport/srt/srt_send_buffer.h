@@ -10,11 +10,15 @@
 #include "core/base/bytes.h"
 #include "core/base/units.h"
 #include "transport/srt/srt_keys.h"
+#include "transport/srt/srt_packet.h"
 
 namespace feedrelay {
 
 // A connection ends when its receiver has been silent for this long.
 inline constexpr Duration kSrtIdleTimeout = 5s;
+
+// SRT's default in live mode. The handshake does not tell whether a receiver reads larger messages whole.
+inline constexpr size_t kSrtLivePayloadBytes = 1316;
 
 // Plaintext, which the senders of one feed share.
 using SrtPayload = std::shared_ptr<const Buffer>;
@@ -81,13 +85,17 @@ class SrtSendBuffer {
   static constexpr int64_t kNoIndex = INT64_MIN;
 
   // `flow_window` is the size of the receiver's buffer, in packets.
-  SrtSendBuffer(size_t max_payload_bytes, uint32_t flow_window)
-      : max_payload_bytes_(max_payload_bytes), flow_window_(flow_window), free_window_(flow_window) {}
+  SrtSendBuffer(size_t max_payload_bytes, uint32_t flow_window, const SrtCapabilities& receiver)
+      : max_payload_bytes_(max_payload_bytes),
+        flow_window_(flow_window),
+        drops_late_packets_(receiver.has_flag(SrtCapabilities::kDropsLatePackets)),
+        repeats_loss_reports_(receiver.has_flag(SrtCapabilities::kRepeatsLossReports)),
+        free_window_(flow_window) {}
 
   Timing timing;
 
-  // Without an `index`, a packet gets the next one when it is sent, and a payload that is too large is divided. With
-  // one, which must ascend, such a payload is lost.
+  // Without an `index`, a packet gets the next one when it is sent, and a payload above kSrtLivePayloadBytes or
+  // `max_payload_bytes` is divided. With one, which must ascend, a payload above `max_payload_bytes` is lost.
   void add_payload(SrtPayload payload, Instant send_time, Instant due_time, int64_t index,
                    std::optional<Duration> stream_time);
 
@@ -117,8 +125,10 @@ class SrtSendBuffer {
   bool has_held_packet(Instant now) const { return !confirmations_.empty() && confirmations_.back().due_time > now; }
   int64_t get_next_index() const { return next_index_; }
   int64_t get_acknowledged_index() const { return acknowledged_index_; }
-  // The receiver has output or dropped all packets before the result.
-  int64_t find_first_pending_index(Instant now) const;
+  // No packet from `begin_index` up to the result will be retransmitted.
+  int64_t find_first_repairable_index(Instant now, int64_t begin_index) const;
+  // True if a receiver that skips no packet has waited for one for so long that the connection has to end.
+  bool has_acknowledgement_timed_out(Instant input_time) const;
   std::optional<SrtKeyIndex> get_oldest_key() const { return sent_.empty() ? std::nullopt : sent_.front().key; }
   const SrtSendCounters& get_counters() const { return counters_; }
 
@@ -131,10 +141,13 @@ class SrtSendBuffer {
   };
 
   bool can_arrive(Instant now, const Entry& entry) const { return now + timing.one_way_delay <= entry.due_time; }
+  // A receiver that skips no packet needs each one, however late.
+  bool is_repairable(Instant now, const Entry& entry) const { return !drops_late_packets_ || can_arrive(now, entry); }
   bool has_window(Instant now, int64_t index) const;
   Duration get_acknowledgement_timeout() const;
   size_t find_position(int64_t index) const;
   void queue_repair(Entry& entry);
+  void queue_unacknowledged_packets(Instant now);
   uint32_t get_window_reserve() const;
   SrtLoss::Kind classify_shortage() const;
   bool is_joining() const;
@@ -145,6 +158,8 @@ class SrtSendBuffer {
 
   const size_t max_payload_bytes_;
   const uint32_t flow_window_;
+  const bool drops_late_packets_;
+  const bool repeats_loss_reports_;
   uint32_t free_window_;
   std::deque<Entry> waiting_;
   std::deque<Entry> sent_;  // Ascending by index.
@@ -161,6 +176,9 @@ class SrtSendBuffer {
   Instant feedback_time_ = kLongAgo;
   Instant full_window_time_ = kLongAgo;
   Instant timeout_repair_time_ = kLongAgo;
+  Instant progress_time_ = kLongAgo;      // Of the last acknowledgement of a new packet.
+  Instant scan_time_ = kLongAgo;          // Of queue_unacknowledged_packets.
+  Instant blind_repair_time_ = kLongAgo;  // Of the last retransmission of all unacknowledged packets.
   bool has_acknowledgement_ = false;
   bool was_blocked_ = false;
   SrtSendCounters counters_;

@@ -21,16 +21,14 @@ constexpr int kShutdownCount = 3;
 // libsrt notices a wrap only from one packet in the 30 s before it, and one between 30 and 60 s after it.
 constexpr Duration kTimestampPeriod = std::chrono::microseconds(int64_t{1} << 32);
 constexpr Duration kWrapWindow = 30s;
+// From this version on, a keepalive counts as such a packet.
+constexpr uint32_t kKeepaliveWrapVersion = 0x010501;
 
 // In the second word of a data packet.
 constexpr uint32_t kWholeMessage = 3U << 30;
 constexpr uint32_t kEvenKey = 1 << 27;
 constexpr uint32_t kRetransmitted = 1 << 26;
 constexpr int64_t kMaxMessageNumber = (1 << 26) - 1;
-
-size_t get_max_payload_bytes(const SrtConnectionTerms& terms) {
-  return terms.mss_bytes - kSrtHeaderBytes - (terms.route.remote.is_ipv4() ? 28 : 48);
-}
 
 Duration find_wrap_window(Duration stream_time) {
   const Duration wrap = (stream_time + kTimestampPeriod / 2) / kTimestampPeriod * kTimestampPeriod;
@@ -40,6 +38,10 @@ Duration find_wrap_window(Duration stream_time) {
 }
 
 }  // namespace
+
+size_t get_srt_payload_capacity(uint32_t mss_bytes, const SocketAddress& peer) {
+  return std::min(mss_bytes, kSrtMaxMssBytes) - kSrtHeaderBytes - (peer.is_ipv4() ? 28 : 48);
+}
 
 Duration get_srt_send_interval(Duration latency) {
   return std::chrono::milliseconds(std::bit_floor(static_cast<uint64_t>(std::clamp<int64_t>(latency / 16ms, 1, 16))));
@@ -55,6 +57,8 @@ std::string_view describe_close_reason(SrtCloseReason reason) {
       return "the receiver has been silent for 5 s";
     case SrtCloseReason::kKeyUnconfirmed:
       return "the receiver does not confirm a new stream key";
+    case SrtCloseReason::kAcknowledgementTimeout:
+      return "the receiver has tlpktdrop=0, and has not acknowledged a packet that was due 10 s ago";
     case SrtCloseReason::kTimestampWrap:
       return "the stream was silent while SRT's timestamps wrapped, so the receiver has to reconnect";
   }
@@ -65,7 +69,7 @@ SrtSender::SrtSender(Instant now, SrtConnectionTerms terms, Network& network)
     : terms_(std::move(terms)),
       network_(network),
       send_interval_(get_srt_send_interval(terms_.latency)),
-      buffer_(get_max_payload_bytes(terms_), terms_.flow_window),
+      buffer_(get_srt_payload_capacity(terms_.mss_bytes, terms_.route.remote), terms_.flow_window, terms_.peer),
       last_send_time_(now),
       last_receive_time_(now),
       wrap_window_start_(find_wrap_window(get_stream_time(now))) {
@@ -103,6 +107,9 @@ void SrtSender::receive(Instant now, Duration wait, const SrtPacket& packet) {
   } else if (packet.has_type(SrtControl::kKeyResponse) && keys_) {
     if (const std::optional<Duration> sample = keys_->confirm_announcement(now - wait, packet.body))
       record_round_trip(*sample);
+  } else if (packet.has_type(SrtControl::kKeyRequest) && keys_ && is_supported_key_material(packet.body)) {
+    // The peer's key is for data that this end discards, so the confirmation needs no unwrapping.
+    send_control(now, SrtControl::kKeyResponse, 0, packet.body);
   } else if (packet.has_type(SrtControl::kShutdown)) {
     close(now, SrtCloseReason::kClosedByPeer);
   }
@@ -113,13 +120,17 @@ void SrtSender::poll(Instant now) {
   if (std::min(now, network_.get_input_time()) - last_receive_time_ >= kSrtIdleTimeout)
     return close(now, SrtCloseReason::kIdleTimeout);
   if (keys_ && keys_->has_failed()) return close(now, SrtCloseReason::kKeyUnconfirmed);
+  if (buffer_.has_acknowledgement_timed_out(std::min(now, network_.get_input_time())))
+    return close(now, SrtCloseReason::kAcknowledgementTimeout);
   if (now >= send_time_) send_packets(now);
   if (has_missed_wrap(now)) return close(now, SrtCloseReason::kTimestampWrap);
   for (const Buffer& announcement : keys_ ? keys_->take_announcements(now) : std::vector<Buffer>())
     send_control(now, SrtControl::kKeyRequest, 0, announcement);
   if (now < review_time_) return;
   review_time_ = get_next_tick(now + kKeepaliveInterval / 2);
-  if (now - last_send_time_ >= kKeepaliveInterval / 2) send_control(now, SrtControl::kKeepalive);
+  if (now - last_send_time_ < kKeepaliveInterval / 2) return;
+  send_control(now, SrtControl::kKeepalive);
+  if (terms_.peer.version >= kKeepaliveWrapVersion) record_timestamp(now - terms_.time_origin);
 }
 
 void SrtSender::close(Instant now, SrtCloseReason reason) {
@@ -176,7 +187,6 @@ void SrtSender::receive_ack(Instant now, Duration wait, const SrtPacket& packet)
 // A word with the top bit starts a range, which the next word ends.
 void SrtSender::receive_loss_report(Instant now, Duration wait, const SrtPacket& packet) {
   buffer_.note_feedback(now - wait);
-  const int64_t first_pending_index = buffer_.find_first_pending_index(now);
   int64_t min_index = buffer_.get_acknowledged_index();
   int drop_request_count = 0;
   for (size_t position = 0; position < packet.count_words(); ++position) {
@@ -188,8 +198,8 @@ void SrtSender::receive_loss_report(Instant now, Duration wait, const SrtPacket&
     if (begin >= end) continue;
     min_index = end;
     feedback_budget_.consume(static_cast<double>(1 + buffer_.report_loss(now, now - wait, begin, end)));
-    if (begin >= first_pending_index || ++drop_request_count > kMaxDropRequestsPerReport) continue;
-    send_drop_request(now, begin, std::min(end, first_pending_index));
+    const int64_t drop_end = std::min(end, buffer_.find_first_repairable_index(now, begin));
+    if (begin < drop_end && ++drop_request_count <= kMaxDropRequestsPerReport) send_drop_request(now, begin, drop_end);
   }
 }
 
@@ -199,6 +209,11 @@ void SrtSender::record_round_trip(Duration sample) {
   SrtSendBuffer::Timing& timing = buffer_.timing;
   timing.round_trip = std::min(sample, std::exchange(has_round_trip_, true) ? timing.round_trip : kMaxRoundTrip);
   timing.one_way_delay = timing.round_trip / 2;
+}
+
+void SrtSender::record_timestamp(Duration stream_time) {
+  if (stream_time > wrap_window_start_ && stream_time < wrap_window_start_ + kWrapWindow)
+    wrap_window_start_ = find_wrap_window(stream_time);
 }
 
 bool SrtSender::has_missed_wrap(Instant now) const { return get_stream_time(now) > wrap_window_start_ + kWrapWindow; }
@@ -218,9 +233,10 @@ void SrtSender::send_packets(Instant now) {
     for (size_t begin = 0; begin < transmissions.size(); begin += kBurstSize)
       send_batch(now, std::span(transmissions).subspan(begin, std::min(kBurstSize, transmissions.size() - begin)));
     // libsrt sleeps until the first packet that it holds is due, and the arrival of an earlier one does not wake it. A
-    // drop request does. This one is for a packet that has left its buffer.
-    if (!transmissions.empty() && transmissions.front().is_retransmission &&
-        !buffer_.has_held_packet(now + buffer_.timing.one_way_delay)) {
+    // drop request does. This one is for a packet that has left its buffer. It can deadlock a receiver that skips no
+    // packet.
+    if (terms_.peer.has_flag(SrtCapabilities::kDropsLatePackets) && !transmissions.empty() &&
+        transmissions.front().is_retransmission && !buffer_.has_held_packet(now + buffer_.timing.one_way_delay)) {
       const int64_t end_index = buffer_.get_acknowledged_index() - terms_.flow_window;
       send_drop_request(now, end_index - 1, end_index);
     }
@@ -243,11 +259,14 @@ void SrtSender::send_batch(Instant now, std::span<const SrtSendBuffer::Transmiss
   for (size_t position = 0; position < batch.size(); ++position) {
     const SrtSendBuffer::Entry& entry = *batch[position].entry;
     const uint32_t sequence = get_sequence(entry.index);
-    const Duration stream_time = entry.stream_time.value_or(get_stream_time(entry.due_time));
-    if (stream_time > wrap_window_start_ && stream_time < wrap_window_start_ + kWrapWindow)
-      wrap_window_start_ = find_wrap_window(stream_time);
-    const uint32_t flags = kWholeMessage | (entry.key ? kEvenKey << static_cast<int>(*entry.key) : 0) |
-                           (batch[position].is_retransmission ? kRetransmitted : 0);
+    // A receiver outputs nothing within one latency after the handshake, and would take a negative timestamp for a
+    // wrap.
+    const Duration stream_time = entry.stream_time.value_or(std::max<Duration>(get_stream_time(entry.due_time), 0s));
+    record_timestamp(stream_time);
+    const bool is_flagged =
+        batch[position].is_retransmission && terms_.peer.has_flag(SrtCapabilities::kFlagsRetransmissions);
+    const uint32_t flags =
+        kWholeMessage | (entry.key ? kEvenKey << static_cast<int>(*entry.key) : 0) | (is_flagged ? kRetransmitted : 0);
     const auto message_number = static_cast<uint32_t>(sequence % kMaxMessageNumber + 1);
     SrtPacket{sequence, flags | message_number, to_srt_timestamp(stream_time), terms_.peer_socket_id}.write_header(
         output);
@@ -278,7 +297,6 @@ void SrtSender::send_control(Instant time, SrtControl type, uint32_t info_word, 
   SrtPacket{static_cast<uint32_t>(type), info_word, to_srt_timestamp(time - terms_.time_origin), terms_.peer_socket_id,
             body.empty() ? Bytes(kPadding) : body}
       .send(network_, terms_.route);
-  last_send_time_ = std::max(last_send_time_, time);
 }
 
 }  // namespace feedrelay

@@ -16,14 +16,15 @@ struct SrtConnectionTerms {
   uint32_t mss_bytes = kSrtMaxMssBytes;
   uint32_t flow_window = 8192;
   Duration latency{};
-  Instant time_origin;  // Of this end's timestamps, those of the handshake included.
+  Instant time_origin;  // Of this end's timestamps. Outside groups it is the time of its conclusion, as gosrt assumes.
   std::optional<SrtKeys> keys;
   std::optional<Duration> round_trip;  // If the handshake has measured it.
   uint64_t key_refresh_packet_count = 1 << 24;
+  SrtCapabilities peer;
 };
 
-// A time origin for a connection that starts at `now`, such that no payload's timestamp is negative.
-constexpr Instant choose_srt_time_origin(Instant now, Duration latency) { return now - latency - 2s; }
+// The largest payload that a packet of a connection with `mss_bytes` to `peer` can carry.
+size_t get_srt_payload_capacity(uint32_t mss_bytes, const SocketAddress& peer);
 
 // A sender transmits at multiples of this interval, so that all senders of a thread share their wake-ups and fill their
 // GSO batches. It takes at most 1/16 of the time for repairs.
@@ -34,7 +35,8 @@ enum class SrtCloseReason : uint8_t {
   kClosedByPeer,
   kIdleTimeout,
   kKeyUnconfirmed,
-  kTimestampWrap,  // The receiver has had no packet from which to learn that the timestamps have wrapped.
+  kAcknowledgementTimeout,  // A receiver that skips no packet does not acknowledge one.
+  kTimestampWrap,           // The receiver has had no packet from which to learn that the timestamps have wrapped.
 };
 std::string_view describe_close_reason(SrtCloseReason reason);
 
@@ -77,6 +79,7 @@ class SrtSender {
   void receive_ack(Instant now, Duration wait, const SrtPacket& packet);
   void receive_loss_report(Instant now, Duration wait, const SrtPacket& packet);
   void record_round_trip(Duration sample);
+  void record_timestamp(Duration stream_time);
   bool has_missed_wrap(Instant now) const;
   void send_packets(Instant now);
   void send_batch(Instant now, std::span<const SrtSendBuffer::Transmission> batch);
@@ -95,7 +98,7 @@ class SrtSender {
   Instant send_time_ = kNever;
   std::optional<Duration> burst_interval_;  // Set while packets wait for their turn.
   Instant review_time_ = kLongAgo;
-  Instant last_send_time_;
+  Instant last_send_time_;  // Of a data packet.
   Instant last_receive_time_;
   Instant output_end_time_ = kNever;
   Instant ack_answer_time_ = kLongAgo;

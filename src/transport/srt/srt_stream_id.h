@@ -10,7 +10,7 @@ namespace feedrelay {
 
 using SrtStreamIdFields = std::map<std::string, std::string>;
 
-// Returns nullopt for free-form text, and if a key has several values.
+// Returns nullopt for free-form text, and if a key has several values. The syntax's punctuation may be percent-encoded.
 std::optional<SrtStreamIdFields> parse_stream_id(std::string_view stream_id);
 
 }  // namespace feedrelay

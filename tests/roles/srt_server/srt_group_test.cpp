@@ -1,6 +1,8 @@
 // What a caller's group depends on: each member gives a payload the same sequence number and timestamp.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "core/base/random.h"
 #include "roles/srt_server/srt_group_member.h"
 #include "tests/support/test_network.h"
@@ -44,6 +46,7 @@ class EdgeWithMember final : public Node {
 
   bool has_feed = false;
   Duration clock_error{};
+  Duration added_delay{};
 
  private:
   TestNetwork::Host& host_;
@@ -84,7 +87,8 @@ class SrtGroupTest : public testing::Test {
       store_integer(payload->data(), payload_count_++);
       for (std::optional<EdgeWithMember>& edge : edges_) {
         if (edge && edge->has_feed)
-          edge->member.add_packet(header_, network_.get_time() + kLatency + edge->clock_error, payload);
+          edge->member.add_packet(header_, network_.get_time() + kLatency + edge->clock_error + edge->added_delay,
+                                  payload, edge->added_delay);
       }
       network_.run_for(1ms);
     }
@@ -145,6 +149,48 @@ TEST_F(SrtGroupTest, EachEdgeDiesAndReturnsWithoutALoss) {
   }
   publish_packets(500);
   expect_merged_count(payload_count_);
+}
+
+TEST_F(SrtGroupTest, NumbersContinueAfterBothEdgesHaveRestartedOffAir) {
+  start_both_edges();
+  for (uint64_t epoch = 2; epoch < 10; ++epoch) {
+    publish_packets(300);
+    network_.run_for(1s);
+    for (const size_t index : {0, 1}) {
+      kill_edge(index);
+      network_.run_for(1s);
+      start_edge(index).has_feed = true;
+      network_.run_for(1s);
+    }
+    header_.epoch = EpochId{epoch / 2};
+  }
+  publish_packets(300);
+  expect_merged_count(payload_count_);
+}
+
+// Each edge approaches the new delay in its own steps.
+TEST_F(SrtGroupTest, TimestampsFollowAChangeOfTheDelayAlsoAtALaterMember) {
+  start_both_edges();
+  publish_packets(400);
+  for (size_t step = 0; step < 200; ++step) {
+    edges_[step % 2]->added_delay += 5ms;
+    publish_packets(7);
+  }
+  EXPECT_FALSE(edges_[0]->member.has_conflict() || edges_[1]->member.has_conflict());
+  start_edge(1).added_delay = 500ms;
+  network_.run_for(2s);
+  edges_[1]->has_feed = true;
+  const uint32_t first_number = payload_count_;
+  publish_packets(400);
+  network_.run_for(1s);
+  std::map<uint32_t, std::set<uint32_t>> timestamps;
+  for (const SentDatagram& datagram : network_.history) {
+    const SrtPacket packet = SrtPacket::parse(datagram.bytes).value();
+    if (packet.type_word <= kSrtSequenceMask)
+      timestamps[load_integer<uint32_t>(packet.body.data())].insert(packet.timestamp);
+  }
+  const uint32_t expected = *timestamps[0].begin() + 1000 * (first_number + 2000 + 500);
+  EXPECT_EQ(timestamps[first_number], std::set{expected});
 }
 
 TEST_F(SrtGroupTest, NumbersContinueAcrossEpochsAndAReturnToAnEarlierOne) {

@@ -34,7 +34,7 @@ class ModelReceiver final : public Node {
   void receive(Instant now, const Route& /*route*/, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams) {
       const SrtPacket packet = SrtPacket::parse(datagram).value();
-      if (packet.has_type(SrtControl::kKeyRequest) && confirms_keys) {
+      if (packet.has_type(SrtControl::kKeyRequest) && confirms_keys && accept_key_index(packet.body[3] & 3)) {
         const SrtKeys keys = SrtKeys::unwrap(packet.body, kTestPassphrase).value();
         keys_.salt = keys.salt;
         for (size_t index = 0; index < keys.stream_keys.size(); ++index) {
@@ -49,27 +49,35 @@ class ModelReceiver final : public Node {
   }
 
   Instant poll(Instant now) override {
+    const bool drops_late_packets = terms_.peer.has_flag(SrtCapabilities::kDropsLatePackets);
     for (; now >= wake_time_ && !held_.empty() && held_.begin()->second.time <= now; held_.erase(held_.begin())) {
+      if (!drops_late_packets && held_.begin()->first > output_index_) break;
       outputs.push_back({now, held_.begin()->second.payload});
       output_index_ = held_.begin()->first + 1;
     }
     if (now >= wake_time_) wake_time_ = held_.empty() ? kNever : held_.begin()->second.time;
+    if (wake_time_ <= now) wake_time_ = now + 1ms;
     if (now >= ack_time_) {
       ack_time_ = now + 10ms;
       int64_t end = output_index_;
       while (held_.contains(end)) ++end;
       const auto free_window = static_cast<uint32_t>(terms_.flow_window - (end - output_index_));
       send_words(network_, SrtControl::kAck, ++ack_count_, {get_sequence(end), 40'000, 1'000, free_window});
-      if (ack_count_ % 2 == 0) report_losses(end);
+      if (ack_count_ % 2 == 0 && terms_.peer.has_flag(SrtCapabilities::kRepeatsLossReports)) report_losses(end);
     }
     return std::min(ack_time_, wake_time_);
   }
 
   std::vector<Output> outputs;
   bool confirms_keys = true;
+  bool requires_alternating_keys = false;  // As gosrt before 0.17 does.
   size_t overflow_count = 0;
 
  private:
+  bool accept_key_index(int key_flags) {
+    return std::exchange(key_flags_, key_flags) != key_flags || !requires_alternating_keys;
+  }
+
   uint32_t get_sequence(int64_t index) const {
     return static_cast<uint32_t>(terms_.initial_sequence + index) & kSrtSequenceMask;
   }
@@ -113,6 +121,7 @@ class ModelReceiver final : public Node {
   Instant wake_time_ = kNever;  // Of the output. A retransmission does not advance it.
   Instant ack_time_ = kLongAgo;
   uint32_t ack_count_ = 0;
+  int key_flags_ = 1;  // Of the last announcement.
 };
 
 class SenderNode final : public Node {

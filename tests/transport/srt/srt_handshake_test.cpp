@@ -107,6 +107,40 @@ TEST_F(SrtHandshakeTest, ACallerRepeatsLostRequestsAndTakesTheLargerLatency) {
   EXPECT_EQ(terms.peer_socket_id, kSenderSocketId);
 }
 
+TEST_F(SrtHandshakeTest, ACallerMeasuresARoundTripAboveItsRetransmissionInterval) {
+  SrtCaller caller(now_, {kRouteToSender, kReceiverSocketId, 5}, host_);
+  now_ = caller.poll(now_);
+  listener_.receive(now_, kRouteToReceiver, get_last_packet());
+  const Buffer first_response = network_.history.back().bytes;
+  caller.poll(now_);
+  caller.receive(now_ += 50ms, SrtPacket::parse(first_response).value());
+  caller.poll(now_);
+  EXPECT_EQ(get_last_packet().timestamp, 0U);
+  // libsrt 1.3.0 sends its conclusion to socket 0.
+  listener_.receive(now_, kRouteToReceiver, get_last_packet()).value().handshake.send(host_, kRouteToReceiver, 0, 0);
+  caller.receive(now_ + 300ms, get_last_packet());
+  EXPECT_EQ(caller.get_terms().value().round_trip, 300ms);
+  EXPECT_EQ(caller.get_terms().value().time_origin, now_);
+}
+
+TEST_F(SrtHandshakeTest, ACallerCanDeferItsConclusion) {
+  SrtCaller caller(now_, {.route = kRouteToSender, .socket_id = kReceiverSocketId, .defers_conclusion = true}, host_);
+  caller.poll(now_);
+  listener_.receive(now_, kRouteToReceiver, get_last_packet());
+  caller.receive(now_, get_last_packet());
+  caller.poll(now_ += 1s);
+  EXPECT_TRUE(caller.is_conclusion_deferred());
+  EXPECT_EQ(get_last_handshake().type, SrtHandshake::kInduction);
+  caller.send_conclusion(now_);
+  EXPECT_EQ(get_last_handshake().type, SrtHandshake::kConclusion);
+}
+
+TEST(SrtStreamId, ThePunctuationMayBePercentEncoded) {
+  const SrtStreamIdFields expected{{"r", "b"}, {"u", "a"}};
+  EXPECT_EQ(parse_stream_id("%23!::u=a,r=b"), expected);
+  EXPECT_EQ(parse_stream_id("%23%21%3A%3Au%3Da%2Cr%3Db"), expected);
+}
+
 TEST_F(SrtHandshakeTest, ACallerReportsARejectionOrATimeout) {
   SrtCaller rejected(now_, {kRouteToSender, kReceiverSocketId}, host_);
   SrtRequest{kRouteToReceiver, {.socket_id = kReceiverSocketId}}.send_rejection(host_, SrtRejection::kForbidden);

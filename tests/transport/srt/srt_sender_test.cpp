@@ -18,6 +18,7 @@ class SrtSenderTest : public testing::Test {
   void connect() {
     sender_host_.node = &node_.emplace(network_.get_time(), terms_, sender_host_);
     receiver_host_.node = &receiver_.emplace(receiver_host_, terms_, terms_.time_origin + network_.one_way_delay);
+    receiver_->requires_alternating_keys = requires_alternating_keys_;
     network_.run_for(500ms);
   }
   SrtSender& get_sender() { return node_->sender; }
@@ -86,10 +87,11 @@ class SrtSenderTest : public testing::Test {
                             .peer_socket_id = kReceiverSocketId,
                             .initial_sequence = 1234,
                             .latency = 300ms,
-                            .time_origin = choose_srt_time_origin(network_.get_time(), 300ms),
+                            .time_origin = network_.get_time(),
                             .keys = SrtKeys::generate(kTestPassphrase, 16)};
   std::optional<SenderNode> node_;
   std::optional<ModelReceiver> receiver_;
+  bool requires_alternating_keys_ = false;
   Random random_{1};
   std::vector<ModelReceiver::Output> expected_;
 };
@@ -141,7 +143,16 @@ TEST_F(SrtSenderTest, SequenceNumbersAndTimestampsWrap) {
   EXPECT_LT(packets.back().timestamp, packets.front().timestamp);
 }
 
+TEST_F(SrtSenderTest, ASilentStreamOutlastsTheWrapIfTheReceiverLearnsItFromKeepalives) {
+  terms_.time_origin = network_.get_time() + 40s - kTimestampPeriod;
+  connect();
+  network_.run_for(110s);
+  send_frames(5);
+  expect_complete_output();
+}
+
 TEST_F(SrtSenderTest, ASparseStreamOutlastsTheWrapButASilentOneIsClosed) {
+  terms_.peer.version = 0x010500;
   terms_.time_origin = network_.get_time() + 40s - kTimestampPeriod;
   connect();
   for (int index = 0; index < 6; ++index) {
@@ -171,6 +182,90 @@ TEST_F(SrtSenderTest, KeysOfEachSizeAreRefreshedThroughLoss) {
       keys.emplace(packet.body.begin(), packet.body.end());
     EXPECT_GE(keys.size(), 3U);
   }
+}
+
+TEST_F(SrtSenderTest, AReceiverThatRequiresAlternatingKeysConfirmsEachRefreshThroughLoss) {
+  requires_alternating_keys_ = true;
+  terms_.key_refresh_packet_count = 200;
+  network_.filter = [this](SentDatagram& datagram) {
+    return !SrtPacket::parse(datagram.bytes)->has_type(SrtControl::kKeyResponse) || random_.draw_fraction() >= 0.3;
+  };
+  connect();
+  network_.run_for(1s);
+  send_frames(600, 5);
+  expect_complete_output();
+  EXPECT_FALSE(get_sender().get_close_reason());
+}
+
+TEST_F(SrtSenderTest, TheReceiversOwnKeyAnnouncementIsConfirmed) {
+  connect();
+  const Buffer key_material = SrtKeys::generate(kTestPassphrase, 16).encode_key_material();
+  get_sender().receive(network_.get_time(), 0s,
+                       {.type_word = static_cast<uint32_t>(SrtControl::kKeyRequest), .body = key_material});
+  const std::vector<SrtPacket> responses = list_sent_packets(SrtControl::kKeyResponse);
+  ASSERT_EQ(responses.size(), 1U);
+  EXPECT_TRUE(std::ranges::equal(responses[0].body, key_material));
+}
+
+TEST_F(SrtSenderTest, NoMessageExceedsTheDefaultPayloadSizeOfLiveMode) {
+  connect();
+  add_payload(500ms, 1456);
+  network_.run_for(1s);
+  ASSERT_EQ(receiver_->outputs.size(), 2U);
+  EXPECT_EQ(receiver_->outputs[0].payload.size(), 1316U);
+  EXPECT_EQ(receiver_->outputs[1].payload.size(), 140U);
+}
+
+TEST_F(SrtSenderTest, AReceiverThatSkipsNoPacketGetsAllOfACutAndNoDropRequest) {
+  terms_.peer.flags &= ~SrtCapabilities::kDropsLatePackets;
+  connect();
+  run_cut(kRouteToReceiver.local);
+  EXPECT_TRUE(std::ranges::equal(receiver_->outputs, expected_, {}, &ModelReceiver::Output::payload,
+                                 &ModelReceiver::Output::payload));
+  EXPECT_LT(std::chrono::abs(receiver_->outputs.back().time - expected_.back().time), 1ms);
+  EXPECT_TRUE(list_sent_packets(SrtControl::kDropRequest).empty());
+  EXPECT_GT(take_losses()[Kind::kLink].payload_count, 800U);
+}
+
+TEST_F(SrtSenderTest, AReceiverThatSkipsNoPacketAndNeverGetsOneIsDisconnected) {
+  terms_.peer.flags &= ~SrtCapabilities::kDropsLatePackets;
+  connect();
+  network_.filter = [&](SentDatagram& datagram) {
+    return SrtPacket::parse(datagram.bytes)->type_word != terms_.initial_sequence;
+  };
+  send_frames(600, 1);
+  EXPECT_EQ(get_sender().get_close_reason(), SrtCloseReason::kAcknowledgementTimeout);
+}
+
+TEST_F(SrtSenderTest, AShortCutLosesNothingIfTheOnlyLossReportIsLost) {
+  terms_.peer.flags &= ~SrtCapabilities::kRepeatsLossReports;
+  connect();
+  send_frames(30);
+  set_loss(1);
+  send_frames(7);
+  network_.filter = [](SentDatagram& datagram) {
+    return !SrtPacket::parse(datagram.bytes)->has_type(SrtControl::kLossReport);
+  };
+  send_frames(30);
+  expect_complete_output();
+}
+
+TEST_F(SrtSenderTest, LostRetransmissionsAreRepeatedWithoutPeriodicLossReports) {
+  terms_.peer.flags &= ~SrtCapabilities::kRepeatsLossReports;
+  terms_.latency = 450ms;
+  set_loss(0.03);
+  connect();
+  send_frames(200, 50);
+  expect_complete_output();
+}
+
+TEST_F(SrtSenderTest, RetransmissionsAreFlaggedOnlyForAReceiverThatKnowsTheFlag) {
+  terms_.peer.flags &= ~SrtCapabilities::kFlagsRetransmissions;
+  set_loss(0.03);
+  connect();
+  send_frames(50);
+  EXPECT_GT(get_sender().get_counters().retransmitted_packets, 0U);
+  for (const SrtPacket& packet : list_sent_packets()) ASSERT_EQ(packet.info_word >> 26 & 1, 0U);
 }
 
 TEST_F(SrtSenderTest, TwoConnectionsWithTheSameHandshakeShareNoKeystream) {

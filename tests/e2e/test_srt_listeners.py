@@ -1,0 +1,167 @@
+"""Each listener of [[outputs]] has one calling edge, which has admitted it and can deliver."""
+
+import contextlib
+import json
+import signal
+import time
+from datetime import datetime, timedelta, timezone
+
+import pytest
+from local_network import run_feedrelay, wait_until
+from media_tools import UdpPlayer, UdpRecorder, find_free_port
+from srt_network import (
+    SRT_PORTS,
+    ImpairedLink,
+    enable_srt,
+    get_edge,
+    grant_urls,
+    read_client_totals,
+    read_srt_status,
+    start_decoder,
+    start_publisher,
+)
+
+THIRD_EDGE = """
+[[nodes]]
+name = "edge-3"
+role = "edge"
+region = "west"
+draining = true
+addresses = ["{host}:7303", "{host}:7313"]
+admin_address = "{host}:7909"
+srt_address = "{host}:7603"
+"""
+OVERRIDE = '\n[[route_overrides]]\nfrom = "{}"\nto = "gateway-west"\naddresses = {}\n'
+
+
+def append_config(network, text):
+    with open(network.config_path, "a") as config:
+        config.write(text)
+
+
+def add_output(network, address, client="holder"):
+    append_config(network, f'\n[[outputs]]\nclient = "{client}"\nfeed = "feed-0"\nurls = ["srt://{address}"]\n')
+
+
+def reload_edges(network):
+    for name, process in network.processes.items():
+        if name.startswith("edge-"):
+            process.send_signal(signal.SIGHUP)
+
+
+def read_state(network, edge):
+    return next((output["state"] for output in read_srt_status(network, edge).get("outputs", [])), None)
+
+
+def find_connected_edge(network):
+    return next((edge for edge in SRT_PORTS if read_state(network, edge) == "connected"), None)
+
+
+def start_listener(network, recorder, port, options=""):
+    """It accepts one connection in its life."""
+    url = f"srt://127.0.0.1:{port}?mode=listener{options}"
+    return start_decoder(network, f"listener-{port}", "srt-live-transmit", url, recorder.port)
+
+
+def play_feed(network):
+    return UdpPlayer([index.to_bytes(4, "big") * 50 for index in range(1000)], 10, start_publisher(network))
+
+
+@pytest.mark.parametrize("options", ["", "&latency=1500"])
+def test_a_listener_is_connected_only_once_it_is_admitted(network, options):
+    enable_srt(network)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}")
+    network.start_nodes()
+    with play_feed(network), UdpRecorder() as received:
+        listener = start_listener(network, received, port, options)
+        start = datetime.now(timezone.utc) + timedelta(seconds=1)
+        grant_urls(network, "holder", "--not-before", start.isoformat(), "--max-subscriptions", "1")
+        wait_until(lambda: len(received.datagrams) > 100 or listener.poll() is not None, "the listener has packets")
+        assert listener.poll() is None
+        totals = wait_until(lambda: read_client_totals(network, "holder"), "the listener has a record")
+    assert totals["subscriptions"] == 1
+
+
+def test_receivers_leave_an_edge_without_gateways_only_if_the_other_edge_has_one(network):
+    enable_srt(network)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}")
+    with contextlib.ExitStack() as stack:
+        links = {}
+        for edge in SRT_PORTS:
+            addresses = [item.split(":") for item in network.get_nodes()["gateway-west"]["addresses"]]
+            links[edge] = [stack.enter_context(ImpairedLink((host, int(number)))) for host, number in addresses]
+            append_config(network, OVERRIDE.format(edge, json.dumps([link.address for link in links[edge]])))
+        network.start_nodes()
+        urls = {get_edge(url): url for url in grant_urls(network, "holder")}
+        received = stack.enter_context(UdpRecorder())
+        listener = start_listener(network, received, port)
+        edge = wait_until(lambda: find_connected_edge(network), "an edge is connected")
+        (other_edge,) = set(SRT_PORTS) - {edge}
+        caller = start_decoder(network, "caller", "srt-live-transmit", urls[edge], received.port)
+        wait_until(lambda: read_srt_status(network, edge)["callers"] == 2, "the caller is accepted")
+
+        for link in links[edge] + links[other_edge]:
+            link.loss = 1
+        time.sleep(6)
+        assert (listener.poll(), caller.poll()) == (None, None)
+        for link in links[other_edge]:
+            link.loss = 0
+        listener.wait(timeout=20)
+        caller.wait(timeout=20)
+        start_listener(network, received, port)
+        wait_until(lambda: read_state(network, other_edge) == "connected", "the other edge is connected")
+
+
+def test_no_second_edge_calls_after_a_renewal_for_other_edges_or_a_change_of_address(network):
+    holder = "l4"  # Its hash selects edge-3.
+    enable_srt(network)
+    append_config(network, THIRD_EDGE.format(host=network.host))
+    run_feedrelay("init", network.directory)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}", holder)
+    network.start_nodes()
+    grant_urls(network, holder)
+    with UdpRecorder() as received:
+        listener = start_listener(network, received, port)
+        edge = wait_until(lambda: find_connected_edge(network), "an edge is connected")
+        (standby,) = set(SRT_PORTS) - {edge}
+
+        def expect_standby(name):
+            wait_until(lambda: read_state(network, name) == "standby", f"{name} is a standby")
+            # A call takes 3 s to fail, and the next one follows within 1 s.
+            for _ in range(10):
+                time.sleep(0.2)
+                assert read_state(network, name) == "standby"
+
+        network.stop_process(standby, signal.SIGKILL)
+        network.edit_config(f':{SRT_PORTS[standby]}"', ':7604"')
+        reload_edges(network)
+        network.start_nodes(standby)
+        expect_standby(standby)
+        network.edit_config("draining = true\n", "")
+        reload_edges(network)
+        assert any(":7603" in url for url in grant_urls(network, holder))
+        expect_standby("edge-3")
+        assert (listener.poll(), read_state(network, edge)) == (None, "connected")
+
+
+def test_status_names_a_listener_whose_grant_no_edge_can_open(network):
+    enable_srt(network)
+    address = f"127.0.0.1:{find_free_port()}"
+    add_output(network, address)
+    grant_urls(network, "holder")
+    for edge in SRT_PORTS:
+        (network.directory / "keys" / f"{edge}.toml").unlink()
+    run_feedrelay("init", network.directory)
+    network.start_nodes()
+
+    def list_reasons():
+        view = json.loads(network.fetch_admin_page("gateway-west", "/network") or "{}")
+        return [(output["address"], output["reason"]) for output in view.get("unconnected_outputs", [])]
+
+    expected = [(address, "no edge can serve its SRT grant; start its edges, or issue it again")]
+    wait_until(lambda: list_reasons() == expected, "the status names the listener")
+    grant_urls(network, "holder")
+    wait_until(lambda: list_reasons() == [(address, "no answer")], "an edge calls with the new grant")
