@@ -11,3 +11,5 @@
 **Test.** `test_srt_differential.py`, and `SrtSenderTest.AReceiverThatSkipsNoPacket*`, `AShortCutLosesNothingIfTheOnlyLossReportIsLost`.
 
 **Cost.** Without periodic reports, loss can double the traffic. A receiver that skips no packet is disconnected if it lacks one for 10 s.
+
+**What failed.** The first version waited for the acknowledgements to stall, as libsrt does. The timer that repairs the oldest packet then kept them creeping, one packet per timeout. The differential test showed it in one of ten runs, and `ACutEarlyInASparseStreamLosesNothingWithoutLossReports` does always.

@@ -141,7 +141,7 @@ void SrtSendBuffer::expire_packets(Instant now, Instant input_time, bool is_bloc
 }
 
 // The receiver reports each loss once, and that report or the retransmission may be lost. So, like libsrt, this sends
-// all unacknowledged packets again when the acknowledgements stall.
+// all unacknowledged packets again when the acknowledgements stall, or stop at a packet that was not reported.
 void SrtSendBuffer::queue_unacknowledged_packets(Instant now) {
   const Duration timeout = get_acknowledgement_timeout();
   if (now - scan_time_ < timeout / 2) return;
@@ -151,7 +151,7 @@ void SrtSendBuffer::queue_unacknowledged_packets(Instant now) {
   };
   // The link may be cut unless feedback has arrived since the last round, so the credit for one more round is kept.
   const int64_t count = std::ranges::count_if(sent_, needs_repair);
-  const bool is_blind_round = count > 0 && now - progress_time_ >= timeout &&
+  const bool is_blind_round = count > 0 && (!sent_.front().is_reported || now - progress_time_ >= timeout) &&
                               (feedback_time_ > blind_repair_time_ || repair_credit_ >= count + std::ssize(sent_));
   if (is_blind_round) blind_repair_time_ = now;
   for (Entry& entry : sent_) {

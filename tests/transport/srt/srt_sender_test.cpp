@@ -250,6 +250,30 @@ TEST_F(SrtSenderTest, AShortCutLosesNothingIfTheOnlyLossReportIsLost) {
   expect_complete_output();
 }
 
+TEST_F(SrtSenderTest, ACutEarlyInASparseStreamLosesNothingWithoutLossReports) {
+  terms_.peer.flags &= ~SrtCapabilities::kRepeatsLossReports;
+  terms_.latency = 750ms;
+  for (int frame_count = 20; frame_count < 100; frame_count += 3) {
+    SCOPED_TRACE(frame_count);
+    bool is_cut = false;
+    std::map<uint32_t, int> ack_counts;
+    // libsrt does not repeat an acknowledgement that was answered.
+    network_.filter = [&](SentDatagram& datagram) {
+      const SrtPacket packet = SrtPacket::parse(datagram.bytes).value();
+      return !is_cut && !packet.has_type(SrtControl::kLossReport) &&
+             (!packet.has_type(SrtControl::kAck) || ++ack_counts[packet.get_word(0)] == 1);
+    };
+    expected_.clear();
+    connect();
+    for (int frame = 0; frame < frame_count + 80; ++frame) {
+      is_cut = frame >= frame_count && frame < frame_count + 20;
+      add_payload(900ms);
+      network_.run_for(20ms);
+    }
+    expect_complete_output();
+  }
+}
+
 TEST_F(SrtSenderTest, LostRetransmissionsAreRepeatedWithoutPeriodicLossReports) {
   terms_.peer.flags &= ~SrtCapabilities::kRepeatsLossReports;
   terms_.latency = 450ms;
