@@ -44,6 +44,7 @@ export function formatRate(bytesPerSecond) {
   if (bytesPerSecond == null) return MISSING;
   const megabits = bytesPerSecond / 125000;
   if (megabits >= 1000) return `${(megabits / 1000).toFixed(megabits < 1e5 ? 2 : 0)} Gbit/s`;
+  if (megabits > 0 && megabits < 0.1) return `${Math.ceil(megabits * 1000)} kbit/s`;
   return `${megabits.toFixed(megabits < 100 ? 1 : 0)} Mbit/s`;
 }
 
