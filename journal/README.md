@@ -122,6 +122,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Causes only on evidence](evidence-for-causes.md)
 - [When `report` exits with 0](report-completeness.md)
 - [When totals are final](final-totals.md)
+- [Copying only the records that a peer lacks](record-digests.md)
 - [The time of `report` with 50,000 subscriptions](report-speed.md)
 - [Records that no archive has, and totals that stay as billed](unarchived-records.md)
 

@@ -80,6 +80,18 @@ def test_a_killed_duplicate_subscriber_is_silent_and_no_gap(network, live_feed):
     assert totals["unknown_seconds"] >= 3 and totals["provisional"]
 
 
+def test_a_subscriber_that_exits_while_its_edges_are_down_reports_to_a_gateway(network, live_feed):
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(250)
+    for name in ("edge-1", "edge-2"):
+        network.stop_process(name, signal.SIGKILL)
+    wait_until(lambda: read_events(live_feed.events_path, "signal_lost"), "the subscriber has lost its edges")
+    network.stop_process("subscriber")
+    wait_for_view(network, lambda view: view["subscriptions"] == 0, "the subscription has ended")
+    assert read_totals(network, "holder")["released_bytes"] == live_feed.output_path.stat().st_size
+
+
 def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):
     network.start_nodes()
     live_feed.start()

@@ -397,17 +397,18 @@ class Subscriber::State final : public SubscriberHost {
     send_final_report();
   }
 
-  // Nothing acknowledges it, so every edge gets copies.
+  // Nothing acknowledges it, so every edge gets copies. Without a working edge, the gateways get them too.
   void send_final_report() {
+    const auto is_recipient = [this](const Peer& peer) { return peer.link || !has_reachable_edge_; };
     for (const Buffer& message : reporter_.take_backlog()) {
       for (const auto& peer : peers_) {
-        if (peer->link) send_message(peer->id, message);
+        if (is_recipient(*peer)) send_message(peer->id, message);
       }
     }
     const std::optional<Buffer> report = reporter_.finish();
     if (!report) return;
     for (const auto& peer : peers_) {
-      for (int copy = 0; copy < kFinalReportCount && peer->link; ++copy) send_message(peer->id, *report);
+      for (int copy = 0; copy < kFinalReportCount && is_recipient(*peer); ++copy) send_message(peer->id, *report);
     }
     for (int copy = 0; copy < kFinalReportCount; ++copy) endpoint_->send_last_message(*report);
   }
