@@ -101,8 +101,11 @@ def test_status_lists_the_versions_of_all_nodes_and_clients(network, live_feed):
         "holder",
         "venue",
     }
-    network.stop_process("edge-2")
     arguments = ["--config", network.config_path, "--versions", "--json"]
+    options = ["--profile", network.grant_profile("clips", "--region", "west", "--feeds", "*"), "--feed", "feed-0"]
+    network.start_process("follower", "replay", "--follow", "--output", network.directory / "follower.bin", *options)
+    wait_until(lambda: '"clips"' in run_status(*arguments).stdout, "the replay client is listed")
+    network.stop_process("edge-2")
     wait_until(lambda: run_status(*arguments).returncode == 1, "the edge is missed")
     nodes = json.loads(run_status(*arguments).stdout)["nodes"]
     assert [(node["name"], node["release"]) for node in nodes if node["state"] == "unreachable"] == [("edge-2", None)]

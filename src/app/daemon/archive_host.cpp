@@ -120,6 +120,7 @@ Result<> run_archive(const NodeSetup& setup, ArchiveOptions options, std::unique
                       write_disk_status(record_directory.parent_path(), report);
                     },
                 .get_save_lags = [&] { return collect_save_lags(*sampler.get_latest()); },
+                .list_client_versions = [&] { return sampler.get_latest()->client_versions; },
                 .list_publishers = [&](Instant now) { return list_unaired_publishers(now, *sampler.get_latest()); },
                 .on_reload =
                     [&](Instant, const std::shared_ptr<const NetworkConfig>& config) {

@@ -214,6 +214,8 @@ NodeSummary RelayHost::create_summary() {
   NodeSummary summary =
       summarize_node(node, sample, problems, hooks_.get_save_lags ? hooks_.get_save_lags() : SaveLags{});
   if (srt_) summary.outputs = srt_->get_status().unconnected_outputs;
+  if (hooks_.list_client_versions)
+    std::ranges::copy(hooks_.list_client_versions(), std::back_inserter(summary.versions));
   return summary;
 }
 

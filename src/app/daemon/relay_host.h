@@ -44,10 +44,12 @@ Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, cons
 
 // What an archive adds to its relay. Each may be empty.
 struct RelayHooks {
-  // These two are called on the admin server's thread and on the thread of run.
+  // These three are called on the admin server's thread and on the thread of run.
   std::function<void(StatusReport& report)> write_status;
   // Per feed, the age of the oldest unsaved packet.
   std::function<SaveLags()> get_save_lags;
+  // Of the publishers and replay clients at its bulk addresses.
+  std::function<std::vector<PeerVersion>()> list_client_versions;
   // Those that reach the archive and no ingest. Called on the thread of worker 0.
   std::function<std::vector<PublisherStatus>(Instant now)> list_publishers;
   // Called on the thread of worker 0, after Relay::set_config.

@@ -7,6 +7,7 @@
 
 #include "archive/protocol/offered_inputs.h"
 #include "core/base/units.h"
+#include "transport/connection/endpoint.h"
 
 namespace feedrelay {
 
@@ -49,6 +50,7 @@ struct ArchiveStatus {
   std::vector<Alarm> alarms;
   std::vector<ArchivedFeedStatus> feeds;
   std::vector<ArchivePeerStatus> peers;
+  std::vector<PeerVersion> client_versions;  // Of the open connections.
   uint64_t stored_bytes = 0;
   uint64_t index_entries = 0;
   uint64_t commits = 0;

@@ -113,6 +113,8 @@ class Archive::State {
                          .served_packets = context_->served_packet_count,
                          .refused_requests = context_->refused_request_count};
     for (const FeedConfig& feed : config_->feeds) status.feeds.push_back(describe_feed(feed.name));
+    for (const auto& [version, count] : endpoint.get_counters().client_connections)
+      status.client_versions.push_back(version);
     return status;
   }
 
