@@ -10,7 +10,7 @@ certificate.
 covers every running feed and the edges serve it. Without an answer it keeps asking, and in the last 3 s of the old
 certificate it changes over regardless. Trying the certificate on the live connections, with a way back, was rejected:
 each failed attempt is a failover of every feed. Reloads have a thread of their own, so none delays a stop signal.
-If the old certificate is refused meanwhile, the exit status is 1, so that the unit restarts with the new one.
+A refusal of the old certificate meanwhile [does not end the site](site-exits-while-renewal-is-pending.md).
 
 **Test.** `test_the_network_judges_a_new_certificate_before_the_site_uses_it`,
 `test_a_new_certificate_waits_for_a_gateway_and_holds_up_no_output`.

@@ -120,16 +120,29 @@ def test_a_site_without_a_subscription_ends_after_its_revocation(site):
     assert site.process.wait(timeout=40) == 3
 
 
-def test_a_revocation_during_a_pending_renewal_lets_the_unit_restart_the_site(network):
+@pytest.mark.parametrize("has_outputs_file", [False, True])
+def test_a_pending_renewal_decides_whether_a_revocation_ends_the_site(network, has_outputs_file):
+    # A renewal stays pending until one delay after its start.
     network.edit_config("delay_ms = 2500", "delay_ms = 30000")
     network.start_nodes()
     site = Site(network)
     serial = describe_profile(site.profile_path)["serial"]
-    site.start(STUDIO)
+    if has_outputs_file:
+        site.start(STUDIO)
+    else:
+        options = ["--profile", site.profile_path, "--events", site.events_path]
+        site.process = network.start_process("site", "subscribe", "--feed", "feed-0", "--output", "/dev/null", *options)
+        wait_until(lambda: site.list_events("accepted"), "the subscription is accepted")
     shutil.copy(site.grant_profile("renewal.toml", "--not-before", int(time.time())), site.profile_path)
-    site.reload("outputs_reloaded")
+    site.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "previous certificate stays in use" in network.read_log("site"), "the renewal is pending")
     site.run_command("revoke", serial)
-    assert site.process.wait(timeout=30) == 1
+    wait_until(lambda: site.process.poll() or len(site.list_events("refused")) > 1, "the feed is requested again")
+    reasons = [event["reason"] for event in site.list_events("refused")]
+    assert reasons[:2] == ["certificate_revoked", "grant_not_started"]
+    assert site.process.poll() is None
+    site.run_command("revoke", "site")
+    assert site.process.wait(timeout=60) == 3
 
 
 def test_a_new_url_beside_a_failed_output_gets_packets(site, live_feed, tmp_path):

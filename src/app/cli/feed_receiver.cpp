@@ -40,6 +40,7 @@ FeedReceiver::FeedReceiver(Options options, const Credentials& credentials, cons
     : feed_(options.subscriber.feed),
       finishes_outputs_at_end_(options.finishes_outputs_at_end),
       on_change_(std::move(options.on_change)),
+      has_pending_profile_(std::move(options.has_pending_profile)),
       events_(events.add_field("feed", feed_)),
       resources_(std::move(resources)),
       monitor_(monitor),
@@ -155,7 +156,7 @@ void FeedReceiver::end_feed() {
   delivery_poller_.reset();
   hosted_subscriber_.reset();
   has_ended_ = true;
-  if (finishes_outputs_at_end_ || is_stop_requested_) finish_outputs();
+  if ((finishes_outputs_at_end_ && !awaits_profile_) || is_stop_requested_) finish_outputs();
   on_change_();
   // The samplers and the tasks go on while other feeds run.
   while (!is_stop_requested_) loop_.run();
@@ -219,7 +220,10 @@ void FeedReceiver::on_verdict(Instant now, const Verdict& verdict) {
   }
   events_.write_verdict(feed_, verdict);
   on_change_();
-  if (verdict.is_final_refusal()) request_end();
+  if (verdict.is_final_refusal()) {
+    awaits_profile_ = has_pending_profile_();
+    request_end();
+  }
   if (verdict.decision != Decision::kAccepted) return;
   was_accepted_ = awaits_first_release_ = true;
   if (!suspension_reason_.empty()) on_resumed(now);

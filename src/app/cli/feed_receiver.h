@@ -56,6 +56,8 @@ class FeedReceiver final : private SubscriberListener {
     bool finishes_outputs_at_end = false;  // Otherwise they stay open for another feed.
     // Is called on the feed's thread after a verdict, the end of a destination, and the end of the feed.
     std::function<void()> on_change;
+    // Is called on the feed's thread after a final refusal. If it returns true, the outputs stay open.
+    std::function<bool()> has_pending_profile;
   };
 
   // `monitor` has the feed's state for as long as the receiver exists.
@@ -85,6 +87,8 @@ class FeedReceiver final : private SubscriberListener {
   bool is_ending() const { return is_ending_; }
   // Follows that, or request_stop.
   bool has_ended() const { return has_ended_; }
+  // It was refused while a new profile was pending, which may still get the feed. It is set before is_ending.
+  bool awaits_profile() const { return awaits_profile_; }
   Verdict get_verdict() const;
   bool was_accepted() const { return was_accepted_; }
 
@@ -138,6 +142,7 @@ class FeedReceiver final : private SubscriberListener {
   const std::string feed_;
   const bool finishes_outputs_at_end_;
   const std::function<void()> on_change_;
+  const std::function<bool()> has_pending_profile_;
   EventWriter events_;
   const FeedResources resources_;
   NodeMonitor& monitor_;
@@ -164,6 +169,7 @@ class FeedReceiver final : private SubscriberListener {
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> was_accepted_ = false;
   std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> awaits_profile_ = false;
   std::thread first_thread_;
   std::future<std::thread> last_thread_;  // Valid once first_thread_ has passed the loop to the pool.
 };

@@ -63,7 +63,7 @@ void SiteController::run_reloads(const std::stop_token& stop) {
     } else if (!list_path_.empty() && site_.list_running_feeds().empty()) {
       check_idle_certificate(cancellation.get_token());
     }
-    has_pending_certificate_ = reloader_.has_candidate();
+    site_.set_profile_pending(reloader_.has_candidate());
   }
 }
 
@@ -77,7 +77,7 @@ void SiteController::check_idle_certificate(const std::stop_token& stop) {
 // The new outputs may need the new certificate, and that one need not cover the feeds that they drop.
 void SiteController::reload_files(const std::stop_token& stop) {
   if (const Result<> loaded = reloader_.load_candidate(); !loaded) reject_profile(loaded.error());
-  has_pending_certificate_ = reloader_.has_candidate();
+  site_.set_profile_pending(reloader_.has_candidate());
   reloader_.query_gateways(kFirstQueryTimeout, stop);
   const std::lock_guard lock(mutex_);
   if (stop.stop_requested()) return;

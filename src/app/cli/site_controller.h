@@ -21,8 +21,6 @@ class SiteController {
   void request_reload();
   // Cancels the reloads that have not been applied yet.
   void stop_reloading() { reload_thread_.request_stop(); }
-  // The profile has a new certificate on which the network has not decided yet.
-  bool has_pending_certificate() const { return has_pending_certificate_; }
 
   enum class Failure : uint8_t { kInvalid, kNotFound, kConflict, kNotStored };
   struct Rejection {
@@ -68,7 +66,6 @@ class SiteController {
   std::mutex request_mutex_;  // Guards request_count_.
   std::condition_variable_any request_condition_;
   size_t request_count_ = 0;
-  std::atomic<bool> has_pending_certificate_ = false;
   std::stop_source query_cancellation_;  // Of a query that a request makes obsolete. Guarded by request_mutex_.
   std::jthread reload_thread_{[this](const std::stop_token& stop) { run_reloads(stop); }};
 };
