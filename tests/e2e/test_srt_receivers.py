@@ -1,14 +1,25 @@
-"""An edge serves SRT receivers with unusual paths and time bases."""
+"""An edge serves SRT receivers with unusual paths and time bases, and those that reconnect."""
 
 import os
+import signal
 import statistics
 import subprocess
 import sys
+import time
 
 import pytest
-from local_network import wait_until
-from media_tools import DELAY_S, UdpPlayer, UdpRecorder
-from srt_network import ImpairedLink, enable_srt, get_address, grant_urls, start_decoder, start_publisher
+from local_network import read_events, wait_until
+from media_tools import DELAY_S, UdpPlayer, UdpRecorder, find_free_port
+from srt_network import (
+    ImpairedLink,
+    enable_srt,
+    get_address,
+    get_edge,
+    grant_urls,
+    read_srt_status,
+    start_decoder,
+    start_publisher,
+)
 
 NAMESPACE_VARIABLE = "FEEDRELAY_TEST_NAMESPACE"
 PAYLOADS = [index.to_bytes(4, "big").ljust(1316, b"V") for index in range(3000)]
@@ -57,3 +68,40 @@ def test_timestamp_0_is_the_time_of_the_acceptance_and_no_payload_precedes_it(ne
     assert timestamps["handshake"][0] == 0
     # A payload that was due within the latency would be clamped to 0, and so be late.
     assert 0 < statistics.median(timestamps["data"][:20]) < 30_000_000
+
+
+def connect_caller(network, url):
+    """Returns False if it is refused."""
+    count = read_srt_status(network, get_edge(url))["accepted_calls"]
+    decoder = start_decoder(network, f"decoder-{get_edge(url)}", "srt-live-transmit", url, find_free_port())
+
+    def is_accepted():
+        return read_srt_status(network, get_edge(url))["accepted_calls"] > count
+
+    wait_until(lambda: is_accepted() or decoder.poll() is not None, "the call has an outcome")
+    return is_accepted()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the claim of the crashed decoder counts until its idle timeout")
+def test_a_crashed_decoder_returns_at_once_within_its_subscription_limit(network):
+    enable_srt(network)
+    network.start_nodes()
+    url = grant_urls(network, "holder", "--max-subscriptions", "1")[0]
+    wait_until(lambda: connect_caller(network, url), "the decoder is accepted")
+    network.stop_process(f"decoder-{get_edge(url)}", signal.SIGKILL)
+    assert connect_caller(network, url)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a stopping edge releases its callers' claims to the queue")
+def test_the_capacity_of_a_stopped_edges_caller_does_not_go_to_the_queue(network, live_feed):
+    enable_srt(network)
+    network.edit_config('role = "edge"', 'role = "edge"\nuplink_mbps = 60')
+    network.start_nodes()
+    url, backup_url = grant_urls(network, "holder")
+    wait_until(lambda: connect_caller(network, url), "the decoder is accepted")
+    live_feed.start_subscriber()
+    wait_until(lambda: read_events(live_feed.events_path, "queued"), "the region is full")
+    network.stop_process(get_edge(url))
+    time.sleep(2)
+    assert connect_caller(network, backup_url)
+    assert not read_events(live_feed.events_path, "accepted")

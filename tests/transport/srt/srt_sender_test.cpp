@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -328,6 +329,16 @@ TEST_F(SrtSenderTest, ASmallMssDividesPayloadsBetweenTsPackets) {
   }
   EXPECT_EQ(joined, expected_.front().payload);
   EXPECT_EQ(get_sender().get_counters().unwritten_payloads, 0U);
+}
+
+// A group's sequence numbers follow from the feed's, so a payload cannot take two.
+TEST_F(SrtSenderTest, KnownFailureAGroupGetsAPayloadAboveItsMss) {
+  connect();
+  const Instant due_time = network_.get_time() + 500ms;
+  get_sender().add_payload(network_.get_time(), due_time, std::make_shared<const Buffer>(1472),
+                           SrtGroupPosition{terms_.initial_sequence, get_sender().get_stream_time(due_time)});
+  network_.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(receiver_->outputs.empty()), "outputs");
 }
 
 TEST_F(SrtSenderTest, AKeyframeIsSpreadOverAQuarterOfTheLatency) {
