@@ -72,6 +72,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 ## Publishers and equipment
 
 - [SRT from the edges](srt-from-the-edges.md)
+- [Which edge calls an SRT listener](srt-calling-edge.md)
 - [Standby publisher](standby-publisher.md)
 - [Epoch links](epoch-links.md)
 - [Anchor lists](anchor-lists.md)
