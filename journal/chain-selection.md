@@ -33,6 +33,7 @@ start back by reading that output. Replay, `--list`, `--follow` and `delete` use
 - The window saw exactly 30 s ahead. At a lag of 30 s, the error of the clock comparison left four packets `unordered`. It sees 31 s.
 - Clocks were compared only for epochs within 20 s of each other. A successor with a lag of 30 s then had none, and a deletion missed six copies in one of 1,000 seeds.
 - `--follow` ended at a packet after `--to`, although a later epoch with a slower clock had selected ones (3 of 1,500 seeds).
+- `--to T` and `--from T` each took the wider of the two clocks at a takeover, and so overlapped by the lag. A single time now has one position there. Where a clock steps back they still overlap, because each has packets on both sides.
 - Every `new_stream` link was first taken as a lower bound. Release 0.3.0 also writes that join for a later copy, whose payloads then came twice.
 
 ## Cost

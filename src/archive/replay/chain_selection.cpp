@@ -62,6 +62,20 @@ void ChainSelection::add_packets(EpochId id, SequenceRange packets) {
   range = {possible, unite_ranges(range.certain, packets), range.is_extended || possible != range.possible};
 }
 
+// A selection with only `from` starts where one with only that `to` ends.
+void ChainSelection::skip_earlier_copies(const ChainSegment& parent, const ChainSegment& child) {
+  const MergedEpoch& replaced = get_epoch(parent.epoch);
+  const Sequence end = std::min(replaced.from.earlier_end, replaced.published.end);
+  const auto range = ranges_.find(child.epoch);
+  if (end <= parent.packets.end || range == ranges_.end()) return;
+  const SequenceRange published = get_epoch(child.epoch).published;
+  const Sequence first = std::max(child.packets.begin, published.begin);
+  if (first >= published.end || end - parent.packets.end >= std::min(published.end, child.packets.end) - first) return;
+  const SequenceRange later{first + (end - parent.packets.end), kEndOfSequences};
+  const SequenceRange possible = intersect_ranges(range->second.possible, later);
+  if (!possible.is_empty()) range->second = {possible, intersect_ranges(range->second.certain, later), true};
+}
+
 // Until a takeover, the feed's clock is the replaced publisher's. Its packets from the cut to that time are outside the
 // chain, which has their payloads with the successor's timestamps.
 void ChainSelection::add_copies_of_tails() {
@@ -73,8 +87,11 @@ void ChainSelection::add_copies_of_tails() {
     if (!child.takeover_time) continue;
     const WallTime takeover_time = *child.takeover_time;
     const Duration offset = timeline_.get_link(child.epoch)->clock_offset;
-    // The successor's own timestamps select the copies of a later `to`.
-    const bool is_to_near = selection_.to && *selection_.to < takeover_time + std::max(offset, Duration{});
+    // The successor's own timestamps select the copies of a later `to`. Without `from`, they do from the takeover on.
+    const Duration overlap = selection_.from ? std::max(offset, Duration{}) : Duration{};
+    const bool is_to_near = selection_.to && *selection_.to < takeover_time + overlap;
+    if (!selection_.to && selection_.from && *selection_.from < takeover_time && offset > 0s)
+      skip_earlier_copies(parent, child);
     if (selection_.from.value_or(WallTime{}) < takeover_time) {
       const SequenceRange certain = get_certain_range(parent.epoch);
       const Sequence first = std::max(certain.begin, parent.packets.end);

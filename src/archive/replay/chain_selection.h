@@ -75,6 +75,7 @@ class ChainSelection {
 
   SequenceRange get_selected_packets(size_t segment_index) const;
   void add_packets(EpochId id, SequenceRange packets);
+  void skip_earlier_copies(const ChainSegment& parent, const ChainSegment& child);
   void add_copies_of_tails();
   void connect_segments();
   void add_deleted_packets(std::map<EpochId, SequenceRange>& ranges) const;

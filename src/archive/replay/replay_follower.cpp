@@ -88,7 +88,10 @@ void ReplayFollower::start(Instant now) {
   clock_offset_ = survey_.estimate_wall_time(now).time_since_epoch() - now.time_since_epoch();
   start_time_ = now;
   MergedEpochs epochs = merge_replies(survey_.get_replies());
-  start_selection_.emplace(remove_end_time(selection_), listing, extract_feed(epochs, selection_.feed));
+  // The listing has not located the end yet.
+  Selection start = selection_;
+  if (start.to) start.to = WallTime{kNever.time_since_epoch()};
+  start_selection_.emplace(std::move(start), listing, extract_feed(epochs, selection_.feed));
   if (selection_.starts_at_keyframe && selection_.from) keyframe_search_.emplace(*start_selection_, false);
 }
 

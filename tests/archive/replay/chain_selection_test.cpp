@@ -97,6 +97,23 @@ TEST_F(SelectionEnds, PacketsThatAreLeftOutAtALargeClockStepAreADiscontinuity) {
   }
 }
 
+TEST_F(SelectionEnds, ATimeNearATakeoverByALaterCopyDividesTheStream) {
+  TestPublisher standby(cluster_, 111);
+  standby.start();
+  publish(500);
+  standby.start_epoch(main_.make_cut(standby, true, 300, 2s));
+  for (uint64_t index = 200; index < 800; ++index) {
+    standby.publish({0, index}, index < 300 ? static_cast<int64_t>(300 - index) * kPacketInterval : 0s);
+    if (index >= 300) cluster_.run_for(kPacketInterval);
+  }
+  for (TestPublisher* publisher : {&main_, &standby}) publisher->stop();
+  for (WallTime time = times_[150]; time < times_[499] + 3s; time += 370ms) {
+    PayloadRecord both = replay_payloads(cluster_, {kFeed, {}, time});
+    std::ranges::copy(replay_payloads(cluster_, {kFeed, time}).payloads, std::back_inserter(both.payloads));
+    EXPECT_EQ(both.format_runs(), "0-799");
+  }
+}
+
 TEST_F(SelectionEnds, NoProblemSuggestsDeletingFromAnEpochThatIsOnAir) {
   publish(200);
   const PayloadRecord replay = replay_payloads(cluster_, {kFeed, times_[100], main_.get_time() + 1min});

@@ -78,7 +78,7 @@ class SelectionModel {
     const PayloadRecord clip = replay_payloads(cluster_, selection);
     const Indexes indexes = list_indexes(clip);
     SCOPED_TRACE(describe_selection(selection) + "the clip has " + clip.format_runs());
-    check_slice(clip, stream_, select_indexes(feed_times_, selection));
+    check_slice(clip, stream_, list_required_indexes(selection));
     if (indexes.empty()) return;
     const Indexes stamped = select_indexes(all_times_, selection, kMaxClockError * 2);
     ASSERT_FALSE(stamped.empty());
@@ -112,7 +112,7 @@ class SelectionModel {
     const auto is_fill = [&](uint64_t index) { return fills_.contains(index); };
     Indexes chain = stream_;
     std::erase_if(chain, is_fill);
-    Indexes expected = select_indexes(feed_times_, selection);
+    Indexes expected = list_required_indexes(selection);
     std::erase_if(expected, is_fill);
     if (selection.starts_at_keyframe) {
       const auto is_keyframe = [](uint64_t index) { return index % kTestKeyframeInterval == 0; };
@@ -204,6 +204,17 @@ class SelectionModel {
                    (!selection.to || time - margin < *selection.to);
           }))
         indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // A single time divides the stream, so a payload with a timestamp on each side of it is on only one of them.
+  Indexes list_required_indexes(const Selection& selection) const {
+    Indexes indexes = select_indexes(feed_times_, selection);
+    if (selection.from && selection.to) return indexes;
+    for (const Times* times : {&feed_times_, &uncertain_times_}) {
+      const Indexes others = select_indexes(*times, {kFeed, selection.to, selection.from});
+      std::erase_if(indexes, [&](uint64_t index) { return std::ranges::binary_search(others, index); });
     }
     return indexes;
   }
