@@ -82,6 +82,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Marking the last PAT before a keyframe](keyframe-marking.md)
 - [Merging the legs of ST 2022-7](rtp-merging.md)
 - [Senders and receivers at one endpoint](equipment-peers.md)
+- [librist in a child process](rist-worker-process.md)
 - [Taking a 2 MB burst under a small socket buffer limit](udp-input-bursts.md)
 - [The first keyframe, and a repair that is just late](release-boundaries.md)
 - [Writing a packet only before its deadline](write-deadline.md)
