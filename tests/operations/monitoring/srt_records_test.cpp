@@ -113,12 +113,12 @@ TEST_F(SrtRecordsTest, ALateDisconnectionIsNoGapWhileTheReceiverHasAnotherConnec
   start_span(subscriber, kDisconnected);
   const DeliveryReport report{.subscription_id = subscriber.id,
                               .feed = "feed",
-                              .age = 15s + now_ - subscriber.acceptance_time,
+                              .age = 25s + now_ - subscriber.acceptance_time,
                               .is_final = true,
                               .spans = {subscriber.closed_spans.back(), create_current_span(subscriber)},
                               .host_id = kReceiverId,
                               .release_lead = 900ms};
-  run_for(3s);
+  run_for(13s);
   connect("b-edge-2");
   forward_report(subscribers_[index], encode_message(report));
   run_for(15s);

@@ -220,6 +220,7 @@ TEST_F(DeliveryReporterTest, TheWaitForAnExactJoinIsTheVenuesUnlessPacketsWereMi
 TEST_F(DeliveryReporterTest, TheWaitForAKeyframeIncludesTheFirstPacketAfterAPause) {
   DeliveryReporter joiner(feed_, 1, *this);
   const Instant acceptance_time = now_;
+  feed_.demand.first_slot = now_;
   for (; now_ < acceptance_time + 3s; now_ += 100ms) {
     joiner.note_link(now_, *this, true);
     joiner.poll(now_);
