@@ -380,4 +380,8 @@ def test_the_next_window_ends_a_suspension_and_reports_the_new_epoch(network, li
     assert network.stop_process("newer") == 0
     names = [event["event"] for event in read_events(newer.events_path)]
     expected = ["suspended", "signal_lost", "resumed", "epoch_changed", "signal_restored"]
-    assert [name for name in names[names.index("suspended") :] if name in expected] == expected
+    names = [name for name in names[names.index("suspended") :] if name in expected]
+    # The last two belong to the same packet.
+    assert names[:3] + sorted(names[3:]) == expected
+    [change] = read_events(newer.events_path, "epoch_changed")
+    assert (change["join"], change["tail_unknown"]) == ("estimated", True)

@@ -231,9 +231,15 @@ void FeedReceiver::on_verdict(Instant now, const Verdict& verdict) {
 
 // A subscription reports only the changes after its start, so these are the ones since the end of the previous one.
 void FeedReceiver::start_releases(Instant now, EpochId epoch) {
-  if (std::exchange(epoch_, epoch).value_or(epoch) != epoch) on_epoch_changed(now, epoch);
+  enter_epoch(now, epoch);
   on_signal_changed(now, true);
   on_source_changed(now, false);
+}
+
+void FeedReceiver::enter_epoch(Instant now, EpochId epoch) {
+  if (std::exchange(epoch_, epoch).value_or(epoch) == epoch) return;
+  on_epoch_join({});  // The feed may have had any packets and epochs between the windows.
+  on_epoch_changed(now, epoch);
 }
 
 void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
@@ -269,6 +275,7 @@ void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Pac
 }
 
 void FeedReceiver::on_gap(Instant now, EpochId epoch, SequenceRange range) {
+  if (awaits_first_release_ && epoch_) enter_epoch(now, epoch);
   for_each_delivery(false, [&](Delivery& delivery) { delivery.on_gap(now, epoch, range); });
 }
 

@@ -115,6 +115,7 @@ class FeedReceiver final : private SubscriberListener {
 
   void wait_for_acceptance();
   void start_releases(Instant now, EpochId epoch);
+  void enter_epoch(Instant now, EpochId epoch);
   void end_feed();
   Instant poll_outputs(Instant now);
   void finish_outputs();
