@@ -11,6 +11,7 @@ target_compile_options(verifier_receiver PRIVATE -fno-sanitize=all)
 target_link_options(verifier_receiver PRIVATE -fno-sanitize=all)
 set_target_properties(verifier_receiver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 add_executable(verifier_delay_line independent/delay_line.cpp)
+add_executable(network_emulator e2e/open_bugs/network_emulator.cpp)
 
 # The program of e2e/test_upgrade.py. It shares the objects of feedrelay.
 set(seal_symbol _ZN9feedrelay13ControlCipher4sealERKNS_13ControlHeaderESt4spanIKhLm18446744073709551615EEPh)

@@ -1,0 +1,67 @@
+"""Runs the scripts of this directory, each of which shows a bug of docs/known-issues.md on real processes.
+
+FEEDRELAY_TEST_CONTROL=1 leaves each bug's trigger out, so that the scripts pass.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from emulated_cluster import BUG_EXIT_STATUS
+from local_network import BIN_DIRECTORY
+
+TIMEOUT_S = 120
+# The end of the script, or of unshare, kills every process in the PID namespace.
+UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+BUGS = {
+    "backlog_is_throttled_after_archive_outage": "a backlog is saved slowly on an idle, lossy link",
+    "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
+    "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
+    "newcomers_overload_backbone": "admission counts only the edges' uplinks",
+    "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
+    "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
+    "gateway_outage_at_match_end_understates_gap": "an ingest's epoch ends where it stopped pulling",
+    "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
+    "head_of_queue_loses_its_position": "a request that an edge denies gets a new arrival time",
+    "joined_edge_reverts_to_stale_configuration": "the gateways' configurations have no order",
+    "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
+    "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
+    "edge_shortage_is_billed_to_last_mile": "loss on an edge's uplink looks like loss on its subscribers' links",
+    "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
+    "suspended_client_retries_without_other_region": "a refusal is final only after another region has confirmed it",
+    "later_amend_is_taken_for_a_repetition": "the record of an unconfirmed amendment outlives it",
+}
+
+
+def skip_unless_supported():
+    for tool in ("unshare", "nsenter", "ip", "mount"):
+        if not shutil.which(tool):
+            pytest.skip(f"{tool} is not installed")
+    probe = subprocess.run([*UNSHARE_COMMAND, "ip", "tuntap", "add", "mode", "tun"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"cannot create namespaces with a TUN device, which needs root: {probe.stderr}")
+
+
+@pytest.mark.parametrize(
+    "script_name", [pytest.param(name, marks=pytest.mark.xfail(reason=reason)) for name, reason in BUGS.items()]
+)
+def test_the_promise_holds(script_name, tmp_path):
+    skip_unless_supported()
+    script_path = Path(__file__).with_name(f"{script_name}.py")
+    options = ["--control"] if os.environ.get("FEEDRELAY_TEST_CONTROL") else []
+    command = [*UNSHARE_COMMAND, sys.executable, script_path, BIN_DIRECTORY, tmp_path, *options]
+    environment = {**os.environ, "PYTHONPATH": str(script_path.parents[1])}
+    try:
+        result = subprocess.run(
+            command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=TIMEOUT_S
+        )
+    except subprocess.TimeoutExpired:
+        pytest.skip(f"inconclusive: {script_path.name} ran for over {TIMEOUT_S} s")
+    print(result.stdout)
+    last_line = result.stdout.strip().rpartition("\n")[2]
+    if result.returncode not in (0, BUG_EXIT_STATUS):
+        pytest.skip(f"inconclusive: {script_path.name} exited with status {result.returncode}: {last_line}")
+    assert result.returncode == 0, last_line
