@@ -155,5 +155,6 @@ These describe how a part works, with its rules and constants, for those who cha
 - [How delivery records and the network view are collected](record-rules.md)
 - [Keys, signed entries and limits on peers](trust-rules.md)
 - [Final refusals need a confirmed list](confirmed-refusals.md)
+- [The order of configurations](configuration-order.md)
 - [What the lab runs, models and excuses](lab-rules.md)
 - [The rules of the independent checker](independent-checker-rules.md)

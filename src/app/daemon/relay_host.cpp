@@ -11,7 +11,6 @@
 #include "operations/admin/config_file.h"
 #include "operations/admin/credential_files.h"
 #include "operations/admin/revocation_file.h"
-#include "operations/admin/text_file.h"
 #include "platform/host_environment.h"
 #include "platform/host_resolver.h"
 #include "platform/packet_splicer.h"
@@ -64,9 +63,7 @@ Result<std::vector<SocketAddress>> resolve_node_host(const std::string& host) {
 }
 
 Result<NodeSetup> load_node_setup(const std::filesystem::path& config_path, const std::string& node_name) {
-  Result<NetworkConfig> loaded = read_text_file(config_path).and_then([&](const std::string& text) {
-    return parse_network_config(text, config_path, resolve_node_host);
-  });
+  Result<NetworkConfig> loaded = load_network_config(config_path, resolve_node_host);
   if (!loaded) return tl::unexpected(loaded.error());
   auto config = std::make_shared<const NetworkConfig>(std::move(*loaded));
   // The parsed file of a large network takes several times the memory of an idle node.

@@ -140,10 +140,11 @@ struct SaveReport {
 struct ArchiveRoster {
   static constexpr uint8_t kType = kFirstBulkMessageType + 11;
   std::vector<std::string> names;
+  uint64_t config_version = 0;  // NetworkConfig::version.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
-    visit(names);
+    visit(names, config_version);
   }
 };
 

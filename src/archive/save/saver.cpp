@@ -42,6 +42,7 @@ struct ArchiveState {
   Instant answered_offer_time = kLongAgo;
   std::optional<Duration> clock_offset;  // A lower bound of its monotonic clock minus this one.
   std::optional<ArchiveRoster> roster;   // The last one, also of an earlier channel. Release 0.3.0 sends none.
+  bool is_roster_current = false;        // It is of this channel.
   bool is_unlisted = false;              // It has left network.toml, so it gets no packet and counts as no copy.
 };
 
@@ -176,15 +177,19 @@ class Saver::State {
     backlog_scheduler_.update(now, views, get_usable_archives(now, kMaxReportAge).size() >= kRequiredCopies);
   }
 
-  // A removed archive keeps its old network.toml, and one that has missed a reload looks the same. So the majority of
-  // the other archives decides, and a single key cannot stop saving while two others work.
+  // A removed archive keeps its old network.toml, so only a later version that omits it shows a removal. An earlier one
+  // may predate its addition. The majority decides, so that a single key cannot stop saving while two others work.
   void update_unlisted_archives() {
     for (size_t index = 0; index < archives_.size(); ++index) {
       ArchiveState& archive = archives_[index];
       int balance = 0;
       for (const ArchiveState& other : archives_) {
-        if (&other != &archive && other.roster)
-          balance += std::ranges::count(other.roster->names, archive.link.get_name()) > 0 ? 1 : -1;
+        if (&other == &archive || !other.roster || !archive.roster || !archive.is_roster_current) continue;
+        if (std::ranges::count(other.roster->names, archive.link.get_name()) > 0) {
+          ++balance;
+        } else if (other.roster->config_version > archive.roster->config_version) {
+          --balance;
+        }
       }
       archive.is_unlisted = balance < 0;
       if (!archive.is_unlisted) continue;
@@ -199,16 +204,17 @@ class Saver::State {
       archive.server = {};
       archive.clock_offset.reset();
       acknowledgements_.forget_archive(archive_index);
+      // It may have restarted with a later configuration, which it reports after the next offer.
+      archive.is_roster_current = false;
       // A revoked archive has no say.
-      if (!archive.link.get_certificate_problem().empty()) {
-        archive.roster.reset();
-        update_unlisted_archives();
-      }
+      if (!archive.link.get_certificate_problem().empty()) archive.roster.reset();
+      update_unlisted_archives();
     }
     for (const Buffer& message : archive.link.take_messages()) {
       // It is sent only once, and may precede the other nodes' revocations.
       if (auto roster = decode_message<ArchiveRoster>(message)) {
         archive.roster = std::move(*roster);
+        archive.is_roster_current = true;
         update_unlisted_archives();
         continue;
       }

@@ -65,7 +65,7 @@ void ArchiveSession::apply_amendment() {
 
 void ArchiveSession::send_roster() {
   roster_config_ = context_.config;
-  ArchiveRoster roster;
+  ArchiveRoster roster{.config_version = roster_config_->version};
   for (const NodeConfig& node : roster_config_->nodes) {
     if (node.role == Role::kArchive) roster.names.push_back(node.name);
   }

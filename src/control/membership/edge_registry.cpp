@@ -145,6 +145,7 @@ void EdgeRegistry::send_reply(const Enrollment& enrollment, EnrollmentVerdict ve
   if (verdict == EnrollmentVerdict::kAccepted) {
     reply.receipt = enrollment.receipt;
     reply.config_digest = edge_config_.get_digest();
+    reply.config_version = config_->version;
   }
   host_.send_to_edge(enrollment.peer, encode_message(reply));
 }

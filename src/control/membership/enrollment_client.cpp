@@ -39,6 +39,10 @@ class EnrollmentClient::Session final : public ConnectionHandler {
 
   Dialer& get_dialer() { return dialer_; }
   std::optional<uint64_t> get_config_digest() const { return config_digest_; }
+  // False if either version is unknown.
+  bool has_earlier_config_than(const Session& other) const {
+    return config_version_ > 0 && config_version_ < other.config_version_;
+  }
   void repeat_request() { request_time_ = kLongAgo; }
   bool is_revoked() const { return rejection_ == CloseReason::kRevoked; }
   bool has_enrollment() const { return has_enrollment_; }
@@ -121,7 +125,10 @@ class EnrollmentClient::Session final : public ConnectionHandler {
   void on_message(Instant now, size_t /*path_index*/, Bytes message) override {
     if (const auto reply = decode_message<EnrollmentReply>(message)) return receive_reply(now, *reply);
     if (const auto part = decode_message<DocumentPart>(message)) {
-      if (auto text = client_.config_fetcher_.receive_part(*part)) client_.config_text_ = std::move(text);
+      if (auto text = client_.config_fetcher_.receive_part(*part)) {
+        client_.config_text_ = std::move(text);
+        client_.fetched_digest_ = part->digest;
+      }
     }
   }
 
@@ -140,6 +147,7 @@ class EnrollmentClient::Session final : public ConnectionHandler {
     client_.receipts_[get_name()] = reply.receipt;
     if (config_digest_ && config_digest_ != reply.config_digest) client_.config_source_ = get_name();
     config_digest_ = reply.config_digest;
+    config_version_ = reply.config_version;
   }
 
   EnrollmentClient& client_;
@@ -152,6 +160,7 @@ class EnrollmentClient::Session final : public ConnectionHandler {
   Instant refusal_time_ = kNever;
   bool has_enrollment_ = false;
   std::optional<uint64_t> config_digest_;
+  uint64_t config_version_ = 0;
 };
 
 EnrollmentClient::EnrollmentClient(const Environment& environment, std::vector<SocketAddress> addresses,
@@ -206,9 +215,16 @@ Instant EnrollmentClient::poll(Instant now) {
 }
 
 void EnrollmentClient::fetch_config(Instant now) {
-  const auto is_usable = [now](const auto& named) {
+  const auto is_reachable = [now](const auto& named) {
     return named.second->find_verdict(now) == EnrollmentVerdict::kAccepted && named.second->get_config_digest() &&
            named.second->get_dialer().get_connection() != nullptr;
+  };
+  // A gateway that has missed a reload is no source while this edge has a later configuration, or can fetch one.
+  const auto is_usable = [&](const auto& named) {
+    return is_reachable(named) && std::ranges::none_of(sessions_, [&](const auto& other) {
+             return named.second->has_earlier_config_than(*other.second) &&
+                    (is_reachable(other) || other.second->get_config_digest() == fetched_digest_);
+           });
   };
   auto source = sessions_.find(config_source_);
   if (source == sessions_.end() || !is_usable(*source)) source = std::ranges::find_if(sessions_, is_usable);

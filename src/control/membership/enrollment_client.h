@@ -57,9 +57,10 @@ class EnrollmentClient final : public Node {
   Endpoint endpoint_;
   std::map<std::string, std::unique_ptr<Session>> sessions_;  // By gateway.
   Instant first_reply_time_ = kNever;
-  // The gateway whose configuration has changed last. After a reload of some gateways, that is the new one.
+  // Of the gateways with the latest version of the configuration or an unknown one, the one whose digest changed last.
   std::string config_source_;
   DocumentFetcher config_fetcher_;
+  std::optional<uint64_t> fetched_digest_;  // Of the last complete configuration.
   std::optional<std::string> config_text_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "core/base/address.h"
 #include "core/security/signature.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/codec.h"
 
 namespace feedrelay {
@@ -65,10 +66,12 @@ struct EnrollmentReply {
   // expiry.
   Signature receipt{};
   uint64_t config_digest = 0;
+  uint64_t config_version = 0;  // NetworkConfig::version. Release 0.3.0 sends none.
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(state, verdict, receipt, config_digest);
+    visit_appended(visit, config_version);
   }
 };
 

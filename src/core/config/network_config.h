@@ -85,6 +85,8 @@ struct NetworkConfig {
   bool damps_paths = true;
   bool suppresses_reports = true;
   std::vector<OutputConfig> outputs;
+  // Orders the configurations of different nodes: the file's modification time in Unix nanoseconds. 0: unknown.
+  uint64_t version = 0;
 
   // Linear searches, of a few microseconds at 1,000 nodes. Null if there is no such name.
   const NodeConfig* find_node(std::string_view name) const;

@@ -213,9 +213,17 @@ Result<NetworkConfig> parse_network_config(std::string_view text, std::string fi
   });
 }
 
-Result<NetworkConfig> load_network_config(const std::filesystem::path& path) {
-  return read_text_file(path).and_then(
-      [&](const std::string& text) { return parse_network_config(text, path, resolve_host); });
+Result<NetworkConfig> load_network_config(const std::filesystem::path& path, const HostResolver& resolver) {
+  // Before the read, so that a concurrent replacement cannot give the old contents the new version.
+  std::error_code error;
+  const std::filesystem::file_time_type write_time = last_write_time(path, error);
+  const Duration unix_time = error ? 0s : std::chrono::file_clock::to_sys(write_time).time_since_epoch();
+  return read_text_file(path)
+      .and_then([&](const std::string& text) { return parse_network_config(text, path, resolver); })
+      .map([&](NetworkConfig config) {
+        config.version = static_cast<uint64_t>(std::max<int64_t>(unix_time.count(), 0));
+        return config;
+      });
 }
 
 Result<> store_entries(const std::filesystem::path& config_path, std::span<const Revocation> entries) {

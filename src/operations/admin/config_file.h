@@ -8,14 +8,16 @@
 #include "core/base/error.h"
 #include "core/config/network_config.h"
 #include "operations/admin/config_values.h"
+#include "platform/host_resolver.h"
 
 namespace feedrelay {
 
 // Errors name the file, the line and the cause. `file_name` is used for nothing else.
 Result<NetworkConfig> parse_network_config(std::string_view text, std::string file_name,
                                            const HostResolver& resolver = {});
-// Resolves host names, and may block for that.
-Result<NetworkConfig> load_network_config(const std::filesystem::path& path);
+// Sets NetworkConfig::version too. Resolves host names, and may block for that.
+Result<NetworkConfig> load_network_config(const std::filesystem::path& path,
+                                          const HostResolver& resolver = resolve_host);
 // Adds `entries` to the file, unless load_network_config would reject the result. The caller excludes other writers.
 Result<> store_entries(const std::filesystem::path& config_path, std::span<const Revocation> entries);
 // The inverse of parse_network_config.

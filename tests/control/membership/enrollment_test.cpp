@@ -404,5 +404,25 @@ TEST_F(EnrollmentTest, ALargeConfigurationOfTheLastReloadArrivesThroughLoss) {
   EXPECT_FALSE(network_.run_until([&] { return edge.config_text != text; }, 10s));
 }
 
+TEST_F(EnrollmentTest, AnEdgeDoesNotRevertToTheConfigurationOfAGatewayThatMissedAReload) {
+  const auto reload_gateway = [this](const std::string& name, uint64_t version) {
+    const auto config = std::make_shared<NetworkConfig>(*config_);
+    config->version = version;
+    gateways_.at(name)->registry.set_config(config, std::to_string(version));
+  };
+  reload_gateway("eu-1", 1);
+  reload_gateway("eu-2", 2);
+  const TestEdge& edge = join_edge(issue_test_token(1));
+  network_.run_for(2s);
+  EXPECT_EQ(edge.config_text, "2");
+  hosts_.at("eu-2")->node = nullptr;
+  EXPECT_FALSE(network_.run_until([&] { return edge.config_text != "2"; }, 10s));
+  reload_gateway("eu-1", 3);
+  EXPECT_TRUE(network_.run_until([&] { return edge.config_text == "3"; }, 4s));
+  start_gateway("eu-2");
+  reload_gateway("eu-2", 1);
+  EXPECT_FALSE(network_.run_until([&] { return edge.config_text != "3"; }, 10s));
+}
+
 }  // namespace
 }  // namespace feedrelay

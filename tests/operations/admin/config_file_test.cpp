@@ -5,6 +5,7 @@
 
 #include "operations/admin/revocation_file.h"
 #include "operations/admin/text_file.h"
+#include "tests/support/temporary_directory.h"
 
 namespace feedrelay {
 namespace {
@@ -24,6 +25,14 @@ TEST(ConfigFile, ReadsAndWritesEveryKey) {
   EXPECT_EQ(config.find_node("archive")->role, Role::kArchive);
   EXPECT_EQ(config.find_feed("feed-0")->bitrate, DataRate::from_mbps(27.5));
   EXPECT_EQ(format_network_config(config), kCompleteText);
+}
+
+TEST(ConfigFile, TheVersionIsTheModificationTimeOfTheFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "network.toml";
+  ASSERT_TRUE(replace_text_file(path, kCompleteText));
+  last_write_time(path, std::chrono::file_clock::from_sys(WallTime{1'800'000'000s}));
+  EXPECT_EQ(load_network_config(path).value().version, 1'800'000'000'000'000'000U);
 }
 
 TEST(ConfigFile, ResolvesAHostNameThatHasOneAddressForAllHosts) {
