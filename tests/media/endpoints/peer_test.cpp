@@ -558,8 +558,17 @@ void expect_count_of_decoder_drops(std::string_view query) {
   forwarder.max_datagram_bytes = 1000;
   const std::unique_ptr<Output> output = open_test_output(format_srt_url(forwarder.get_port(), query));
   ASSERT_TRUE(send_until_received(*output, kFirstPayload, recorder));
+  // A drop counts if its acknowledgement takes the latency plus libsrt's mean round trip, which scheduling delays
+  // inflate. More samples remove a slow start from the mean, and the pause before the next payload delays the drop.
+  recorder.run_until(
+      [&] {
+        write_if_connected(*output, kFirstPayload);
+        return false;
+      },
+      500ms);
   EXPECT_EQ(output->get_dropped_count(), 0);
   ASSERT_EQ(write_payloads(*output, create_numbered_payloads(3)), 3);
+  std::this_thread::sleep_for(100ms);
   ASSERT_TRUE(send_until_received(*output, kSecondPayload, recorder));
   ASSERT_TRUE(output->finish());
   EXPECT_GE(output->get_dropped_count(), 3);
