@@ -451,6 +451,26 @@ void PublisherGate::read_missing_tail(const std::string& feed_name, PredecessorE
     end.tail = read_stream_tail(*epoch, end.end);
 }
 
+// A feed learns of packets only while it pulls them. Subscribers need the end of the others to report them as a gap.
+void PublisherGate::record_epoch_end(Instant now, const std::string& feed_name, const LastPacket& last) const {
+  Feed* const feed = views_.find_feed(feed_name);
+  if (feed == nullptr) return;
+  const PredecessorEnd& end = last.position;
+  const std::optional<EpochSummary> known = feed->find_summary(end.epoch);
+  if (known && (known->is_truncated || known->published.end >= end.end)) return;
+  const Instant last_slot = last.time + config_->delay;
+  const bool may_be_pulled = feed->demand.first_slot != kNever && now < last_slot;
+  if (may_be_pulled || end.end > kEndOfSequences) return;
+  if (Epoch* const epoch = feed->find_epoch(end.epoch)) {
+    EpochInfo info = epoch->get_info();
+    info.published_end = end.end;
+    info.heartbeat = std::max(info.heartbeat, end.timestamp);
+    epoch->merge_info(now, info);
+  } else if (known) {
+    feed->history.add_summary({end.epoch, {known->published.begin, end.end}, last_slot, false, known->cut});
+  }
+}
+
 std::optional<Verdict> PublisherGate::check_rights(Instant now, const Session& session, const std::string& feed) {
   const Identity& identity = session.connection->get_peer();
   if (!matches_feed(identity.grant.publish_feeds, feed)) {
@@ -587,6 +607,7 @@ Instant PublisherGate::poll(Instant now) {
   for (auto& [feed, last] : last_packets_) {
     if (now - last.time > config_->delay / 2 && now - last.time < config_->delay)
       read_missing_tail(feed, last.position);
+    if (last.position.is_final) record_epoch_end(now, feed, last);
   }
   Instant deadline = views_.poll(now);
   for (const auto& session : sessions_) {

@@ -81,6 +81,8 @@ class PublisherGate {
   std::optional<Instant> find_predecessor_end(const PublishRequest& request);
   std::optional<LastPacket> find_predecessor(const PublishRequest& request);
   void read_missing_tail(const std::string& feed_name, PredecessorEnd& end) const;
+  // `last` is the final packet of its epoch.
+  void record_epoch_end(Instant now, const std::string& feed_name, const LastPacket& last) const;
   static std::optional<Verdict> check_rights(Instant now, const Session& session, const std::string& feed);
   Verdict decide(Instant now, Session& session, const PublishRequest& request);
 

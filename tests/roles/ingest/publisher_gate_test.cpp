@@ -48,7 +48,7 @@ class PublisherGateTest : public testing::Test, protected EndpointPair {
   const EpochId epoch_ = make_epoch_id("feed", uint64_t{1} << 32);
   Sequence next_sequence_ = 0;
   Feed feed_{"feed", kTestFeedParameters};
-  PublisherGate gate_{"venue", [](const LinkReceiver*) {}};
+  PublisherGate gate_{"venue", [](const LinkReceiver*) {}, {.find_feed = [this](const std::string&) { return &feed_; }, .send_to_gateways = [](Bytes) {}}};
   ConnectionHandler* handler_ = nullptr;
 };
 
@@ -62,6 +62,22 @@ TEST_F(PublisherGateTest, DropsWhatExceedsThatRateAfterTheBurst) {
   NodeStatus status;
   gate_.append_status(now_, status);
   EXPECT_GT(status.invalid_messages, 4000U);
+}
+
+TEST_F(PublisherGateTest, AnEpochThatEndsWhileNoGatewayPullsIncludesItsFinalPacket) {
+  send_for(1s, 1, 1);
+  feed_.demand = {};
+  now_ += 5s;
+  PublishRequest request{"feed", epoch_};
+  request.term.number = 1;
+  request.send_time = now_;
+  request.final_packet = LastPacket{{epoch_, 6000, WallTime{now_.time_since_epoch()}, {}, true}, now_};
+  handler_->on_message(now_, 0, encode_message(request));
+  gate_.poll(now_);
+  const Epoch* const epoch = feed_.find_epoch(epoch_);
+  ASSERT_NE(epoch, nullptr);
+  EXPECT_EQ(epoch->get_info().published_end, 6000U);
+  EXPECT_EQ(epoch->get_info().heartbeat, request.final_packet->position.timestamp);
 }
 
 // The grant has started by the ingest's clock. The packets' timestamps reach its start after 1 s.
