@@ -23,7 +23,6 @@ BUGS = {
     "newcomers_overload_backbone": "admission counts only the edges' uplinks",
     "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
     "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
-    "gateway_outage_at_match_end_understates_gap": "an ingest's epoch ends where it stopped pulling",
     "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
     "head_of_queue_loses_its_position": "a request that an edge denies gets a new arrival time",
     "joined_edge_reverts_to_stale_configuration": "the gateways' configurations have no order",
