@@ -48,7 +48,9 @@ class PublisherGateTest : public testing::Test, protected EndpointPair {
   const EpochId epoch_ = make_epoch_id("feed", uint64_t{1} << 32);
   Sequence next_sequence_ = 0;
   Feed feed_{"feed", kTestFeedParameters};
-  PublisherGate gate_{"venue", [](const LinkReceiver*) {}, {.find_feed = [this](const std::string&) { return &feed_; }, .send_to_gateways = [](Bytes) {}}};
+  PublisherGate gate_{"venue",
+                      [](const LinkReceiver*) {},
+                      {.find_feed = [this](const std::string&) { return &feed_; }, .send_to_gateways = [](Bytes) {}}};
   ConnectionHandler* handler_ = nullptr;
 };
 
