@@ -277,3 +277,13 @@ def test_shows_markup_as_text(browser, network):
     assert read_texts(browser, ".feed b")[0] == markup
     assert read_texts(browser, ".clients a") == [markup]
     assert read_texts(browser, "#injected") == []
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the headline, which names an awaited feed, does not wrap")
+def test_a_long_feed_name_fits_a_phone(browser, network):
+    set_screen_width(browser, 360)
+    view = create_large_view()
+    view["feeds"][0].update(name="quarterfinal-1-main-with-english-commentary", state="off_air")
+    view["feeds"][0].update(waiting_subscriptions=1)
+    show_view(browser, network, view)
+    assert browser.execute_script("return document.documentElement.scrollWidth") <= 360

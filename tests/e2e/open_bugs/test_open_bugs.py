@@ -28,7 +28,6 @@ BUGS = {
     "joined_edge_reverts_to_stale_configuration": "the gateways' configurations have no order",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
-    "edge_shortage_is_billed_to_last_mile": "loss on an edge's uplink looks like loss on its subscribers' links",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
     "suspended_client_retries_without_other_region": "a refusal is final only after another region has confirmed it",
     "later_amend_is_taken_for_a_repetition": "the record of an unconfirmed amendment outlives it",
