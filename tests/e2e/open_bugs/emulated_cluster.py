@@ -143,6 +143,9 @@ class Cluster:
     def limit_uplink(self, host, rate_mbps):
         self.send_command("uplink", self.host_indexes[host], rate_mbps)
 
+    def limit_downlink(self, host, rate_mbps):
+        self.send_command("downlink", self.host_indexes[host], rate_mbps)
+
     def count_bytes(self, sources, destinations):
         return self.send_command("bytes", *self.list_links(sources, destinations))
 

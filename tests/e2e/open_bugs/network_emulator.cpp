@@ -50,11 +50,16 @@ struct Link {
   uint64_t byte_count = 0;
 };
 
+struct RateLimit {
+  double rate_mbps = 0;  // 0 is unlimited.
+  Clock::time_point idle_time;
+};
+
 struct Host {
   int namespace_fd = -1;
   int tun_fd = -1;
-  double uplink_mbps = 0;  // 0 is unlimited.
-  Clock::time_point uplink_idle_time;
+  RateLimit uplink;
+  RateLimit downlink;
 };
 
 // An entry in the log of an encoder or a decoder.
@@ -84,12 +89,12 @@ void append_record(int log_fd, uint64_t index) {
   check_result(write(log_fd, &record, sizeof record), "write to a log");
 }
 
-// Returns false if the uplink's queue is full. Otherwise advances `time` to the packet's departure.
-bool enqueue_on_uplink(Host& host, size_t size, Clock::time_point& time) {
-  if (host.uplink_mbps <= 0) return true;
-  if (host.uplink_idle_time - time > kMaxQueueDelay) return false;
-  time = std::max(time, host.uplink_idle_time) + 1ns * static_cast<int64_t>(size * 8000 / host.uplink_mbps);
-  host.uplink_idle_time = time;
+// Returns false if the queue of `limit` is full. Otherwise advances `time` to the packet's departure.
+bool enqueue_packet(RateLimit& limit, size_t size, Clock::time_point& time) {
+  if (limit.rate_mbps <= 0) return true;
+  if (limit.idle_time - time > kMaxQueueDelay) return false;
+  time = std::max(time, limit.idle_time) + 1ns * static_cast<int64_t>(size * 8000 / limit.rate_mbps);
+  limit.idle_time = time;
   return true;
 }
 
@@ -110,8 +115,9 @@ void forward_packets() {
         Link& link = links[source][address[2]][std::max(buffer[kSourcePathOffset], address[3]) > 1 ? 1 : 0];
         link.byte_count += size;
         Clock::time_point time = Clock::now();
-        if (!enqueue_on_uplink(hosts[source], size, time) || std::bernoulli_distribution(link.loss)(generator))
-          continue;
+        if (!enqueue_packet(hosts[source].uplink, size, time)) continue;
+        if (std::bernoulli_distribution(link.loss)(generator)) continue;
+        if (!enqueue_packet(hosts[address[2]].downlink, size, time)) continue;
         queue.emplace(time + 1us * static_cast<int64_t>(link.delay_ms * 1000), Bytes(buffer.data(), &buffer[size]));
       }
     }
@@ -266,10 +272,10 @@ uint64_t run_command(std::istringstream words) {
   } else if (command == "bytes") {  // LINKS
     const std::lock_guard lock(state_mutex);
     while (words >> host >> destination >> path) result += links[host][destination][path].byte_count;
-  } else if (command == "uplink") {  // HOST MBPS
+  } else if (command == "uplink" || command == "downlink") {  // HOST MBPS
     const std::lock_guard lock(state_mutex);
     words >> host;
-    words >> hosts[host].uplink_mbps;
+    words >> (command == "uplink" ? hosts[host].uplink : hosts[host].downlink).rate_mbps;
   } else if (command == "encoder") {  // HOST FRAMES_PER_KEYFRAME DATAGRAMS_PER_FRAME SEED LOG_PATH
     int frames_per_keyframe = 0;
     double datagrams_per_frame = 0;

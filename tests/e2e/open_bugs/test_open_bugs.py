@@ -28,6 +28,8 @@ BUGS = {
     "joined_edge_reverts_to_stale_configuration": "the gateways' configurations have no order",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
+    "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
+    "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
     "suspended_client_retries_without_other_region": "a refusal is final only after another region has confirmed it",
     "later_amend_is_taken_for_a_repetition": "the record of an unconfirmed amendment outlives it",
@@ -35,7 +37,7 @@ BUGS = {
 
 
 def skip_unless_supported():
-    for tool in ("unshare", "nsenter", "ip", "mount"):
+    for tool in ("unshare", "nsenter", "ip", "mount", "ffmpeg"):
         if not shutil.which(tool):
             pytest.skip(f"{tool} is not installed")
     probe = subprocess.run([*UNSHARE_COMMAND, "ip", "tuntap", "add", "mode", "tun"], capture_output=True, text=True)
