@@ -446,7 +446,8 @@ class Aligner {
 }  // namespace
 
 bool AlignmentInput::has_break(size_t index) const {
-  return index == chain.size() || chain[index].follows_cut || chain[index].time - get_previous_time(index) > kMaxPause;
+  return index == chain.size() || chain[index].follows_cut ||
+         chain[index].time - chain[index].join_lag - get_previous_time(index) > kMaxPause;
 }
 
 Alignment align_packets(const AlignmentInput& input) { return Aligner(input).align_windows(); }

@@ -100,6 +100,7 @@ void ReplayAssembler::append_run(size_t part_index, PacketRun run, SequenceRange
       const bool is_same_part = last->part_index == part_index;
       packet.time = std::max(packet.time, last->time);
       packet.follows_cut = !is_same_part && (part.join != EpochJoin::kExact || record.sequence != part.first_sequence);
+      if (!is_same_part && !packet.follows_cut) packet.join_lag = std::max(part.lag, Duration{});
       if (is_same_part && last->record.sequence + 1 == record.sequence && record.rtp_step > 0) {
         packet.rtp_run = last->rtp_run;
         packet.rtp_number = last->rtp_number + record.rtp_step;

@@ -25,6 +25,7 @@ struct ReplayPacket {
   PacketRecord record;
   size_t part_index = 0;  // Into the plan.
   WallTime time;          // On the common axis.
+  Duration join_lag{};    // Of the first packet after an exact join: the part of `time` that is the successor's lag.
   // Packets with the same `rtp_run` and part have RTP sequence numbers that differ as their `rtp_number`s do.
   Sequence rtp_run = 0;
   uint64_t rtp_number = 0;
