@@ -257,17 +257,25 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   }
   void on_release(Instant now, Instant /*deadline*/, std::span<const Packet* const> packets,
                   const MediaKey& key) override {
-    if (!joins_.empty()) joins_.back() = last_join_;
+    settle_join();
     std::array<uint8_t, kMaxPayloadBytes> buffer{};
     for (const Packet* packet : packets)
       releases_.push_back({now, packet->get_header(), load_integer<uint64_t>(packet->decrypt(key, buffer).data())});
   }
   void on_gap(Instant /*now*/, EpochId /*epoch*/, SequenceRange range) override {
+    settle_join();
     ++gap_count_;
     gap_packet_count_ += range.get_size();
   }
   void on_epoch_join(JoinFlags flags) override { last_join_ = flags; }
-  void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override { joins_.push_back(last_join_); }
+  void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {
+    joins_.push_back(last_join_);
+    is_join_pending_ = last_join_.get_join() == EpochJoin::kEstimated;
+  }
+  // As in Delivery, only an estimated join can still change, and only until the epoch's first packet or gap.
+  void settle_join() {
+    if (std::exchange(is_join_pending_, false)) joins_.back() = last_join_;
+  }
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
   void on_verdict(Instant /*now*/, const Verdict& /*verdict*/) override {}
 
@@ -280,6 +288,7 @@ class StandbyTest : public testing::Test, private SubscriberListener {
   std::array<size_t, 2> ingest_indexes_{0, 1};  // Into `relays_`.
   std::optional<Subscriber> subscriber_;
   JoinFlags last_join_;
+  bool is_join_pending_ = false;
   Instant start_time_;
   uint64_t next_number_ = 0;
 };
