@@ -205,15 +205,16 @@ class DeletionPlanner {
     }
   }
 
-  // A standby that is cut off saves its input. The hold covers its copies up to kMaxCopyOffset from the times.
+  // A standby saves its input if it is cut off, or finds a dropout with its later copy. The hold covers its copies up
+  // to kMaxCopyOffset from the times.
   void report_open_standby_runs(const DeletionHold& hold) {
     for (const StandbyRun& run : listing_.open_standby_runs) {
       if (run.monitored_end + kMaxStandbyReportAge >= hold.command_time ||
           run.unknown_start >= get_hold_end(hold) + kMaxCopyOffset)
         continue;
       plan_.result.open_problems.push_back(fmt::format(
-          "standby {0} of feed {1} is not connected, so its spool may have selected packets; if its host is gone, end "
-          "it with --epoch {0} --first-sequence 0",
+          "standby {0} of feed {1} is not connected or has a later copy, so it may still save selected packets; if its "
+          "host is gone, end it with --epoch {0} --first-sequence 0",
           static_cast<uint64_t>(run.id), selection_.feed));
     }
   }

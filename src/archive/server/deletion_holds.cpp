@@ -64,14 +64,19 @@ std::vector<DeletionHolds::Rule> DeletionHolds::find_rules(const StreamKey& stre
   std::vector<Rule> rules;
   for (const Hold& hold : get_holds(stream.feed)) {
     HoldBounds bounds = get_hold_bounds(knowledge, hold.rule.order_id);
-    const WallTime end = std::min(std::max(hold.command_time, bounds.earlier_end), bounds.later_begin);
+    const Rule side_rule = hold.get_side_rule(stream.epoch);
+    WallTime end = std::min(std::max(hold.command_time, bounds.earlier_end), bounds.later_begin);
+    // A standby with a later copy stamps erased payloads after the command. Its recording never airs, and without an
+    // earlier `to` a resumption could not tell those payloads from later ones.
+    if (knowledge.marks && knowledge.marks->role == EpochRole::kStandby && hold.rule.to <= hold.command_time)
+      end += side_rule.to - hold.rule.to;
     if (!hold.applies_to(stream.epoch) || end <= knowledge.first_timestamp) continue;
     if (const auto releases = releases_.find(hold.rule.order_id); releases != releases_.end()) {
       if (releases->second.is_whole) continue;
       if (const auto packets = releases->second.packets.find(stream.epoch); packets != releases->second.packets.end())
         bounds.exempt_packets.add(packets->second);
     }
-    for (Rule rule : {hold.rule, hold.get_side_rule(stream.epoch)}) {
+    for (Rule rule : {hold.rule, side_rule}) {
       rule.sequences = rule.is_for_side_range ? rule.sequences.get_difference({segment})
                                               : rule.sequences.get_intersection({segment});
       rule.sequences.remove(bounds.exempt_packets);

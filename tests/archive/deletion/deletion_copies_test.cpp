@@ -203,6 +203,36 @@ TEST(DeletionOfSpooledCopies, ErasesTheSuccessorsCopiesOfPacketsFromBeforeTheTak
   EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = main.epoch}).format_runs(), "0-219 280-299");
 }
 
+// The standby's copy is 8 s later, so it stamps the deleted payloads after the command.
+TEST(DeletionOfLaterCopies, WithholdsWhatAStandbyRecordsAfterTheCommand) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111);
+  main.start();
+  cluster.run_for(1s);
+  std::vector<WallTime> times;
+  for (uint64_t index = 0; index < 400; ++index) {
+    main.publish({0, index});
+    times.push_back(main.get_time());
+    cluster.run_for(kPacketInterval);
+  }
+  main.stop();
+  ASSERT_FALSE(cluster.delete_packets({kFeed, times[100], times[200]}).error);
+  cluster.run_for(times[0] + 8s - main.get_time());
+  standby.is_accepted = standby.has_live_path = false;
+  standby.start();
+  standby.get_record().role = EpochRole::kStandby;
+  for (uint64_t index = 0; index < 400; ++index) {
+    standby.publish({0, index});
+    cluster.run_for(kPacketInterval);
+  }
+  standby.stop();
+  EXPECT_EQ(replay_payloads(cluster).format_runs(), "0-99 200-399");
+  EXPECT_TRUE(resume_deletions(cluster).open_problems.empty());
+  EXPECT_EQ(count_withheld_packets(cluster), 0U);
+  EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = standby.epoch}).format_runs(), "0-99 200-399");
+}
+
 // The copies are 60,000 packets apart, which is more than a replay compares. The epochs' mean rates are far lower.
 TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
   constexpr uint64_t kBatchSize = 40;
