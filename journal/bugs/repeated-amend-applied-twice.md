@@ -13,4 +13,6 @@ window numbers would have changed the signed format.
 
 **Tests.** `test_repeated_commands_reach_the_nodes_and_change_nothing_twice` and `test_rights_model.py`.
 
+A repetition that may mean something else [fails](later-amend-taken-for-repetition.md).
+
 **Cost.** To apply the same options twice while no node answers, the operator names the serial in place of the name.

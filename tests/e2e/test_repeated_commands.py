@@ -59,6 +59,22 @@ def test_repeated_commands_reach_the_nodes_and_change_nothing_twice(network, tmp
     assert list_window_feeds(config_path, "tv") == [["day-1"], ["day-4"]]
 
 
+def test_a_repeated_amend_with_relative_times_applies_them_or_fails(network):
+    for name in ("tv", "radio"):
+        network.grant_profile(name, *HOLDER_OPTIONS)
+    addition = ["tv", "--add-window", "--feeds", "other", "--not-before", "now", "--expires", "now+2h"]
+    extension = ["radio", "--window", 1, "--expires", "now+2h"]
+    for command in (addition, extension):
+        assert "repeat this command" in amend(network.config_path, *command).stderr
+    network.start_nodes()
+    assert "every node has confirmed" in amend(network.config_path, *addition).stdout
+    assert list_window_feeds(network.config_path, "tv").count(["other"]) == 2
+    grants = list_grants(network.config_path, "radio")
+    assert "relative to that run" in amend(network.config_path, *extension, expected_status=2).stderr
+    assert list_grants(network.config_path, "radio") == grants
+    assert "every node has confirmed" in amend(network.config_path, *extension).stdout
+
+
 def test_a_dry_run_and_the_next_import_keep_the_profiles_of_a_killed_import(network):
     network.start_nodes("gateway-east", "gateway-west")
     text = HEADER + "".join(f"tv-{index},west,feed-0,,\n" for index in range(3))

@@ -1,4 +1,5 @@
 // feedrelay amend: signs new rights for a client's certificates, adds them to network.toml and sends them to the nodes.
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -20,6 +21,9 @@
 
 namespace feedrelay {
 namespace {
+
+// After this time, an operator may have read the new window numbers, and mean those.
+constexpr Duration kMaxRepetitionAge = 1h;
 
 struct AmendOptions {
   std::string config_path;
@@ -48,11 +52,14 @@ Result<RightsChange> parse_change(const AmendOptions& options, WallTime now) {
   return parse_time("--not-before", options.not_before, now, change.not_before).map([&] { return change; });
 }
 
+bool has_window_numbers(const RightsChange& change) {
+  return !change.window_numbers.empty() || !change.removed_window_numbers.empty();
+}
+
 // Equal for a command and its repetition. A time such as now+1h means another one each time, so it makes another
-// command, unless that would add or remove something twice, or select another window.
+// command, unless that would remove something twice, or select another window.
 std::string identify_command(const AmendOptions& options, const RightsChange& change) {
-  const bool keeps_time_text = change.adds_window || !change.window_numbers.empty() ||
-                               !change.removed_window_numbers.empty() || !change.removed_feeds.empty();
+  const bool keeps_time_text = has_window_numbers(change) || !change.removed_feeds.empty();
   const auto describe = [](const auto& value) { return value ? nlohmann::json(*value) : nlohmann::json(); };
   const auto describe_time = [&](const std::optional<std::string>& text, std::optional<WallTime> time) {
     return keeps_time_text || !time ? describe(text) : nlohmann::json(to_version(*time));
@@ -63,6 +70,17 @@ std::string identify_command(const AmendOptions& options, const RightsChange& ch
               describe_time(options.expiry, change.expiry), describe(change.allows_replay), change.window_numbers,
               change.selects_all_windows, change.adds_window, change.removed_window_numbers})
       .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// Why `amendment`, which an earlier run of this command has signed, may differ from what this run names. Else empty.
+std::string_view describe_repetition_conflict(const AmendOptions& options, const Revocation& amendment, WallTime now) {
+  const auto is_relative = [](const std::optional<std::string>& text) {
+    return absl::StartsWithIgnoreCase(text.value_or(""), "now");
+  };
+  if (is_relative(options.not_before) || is_relative(options.expiry)) return "its times are relative to that run";
+  if (has_window_numbers(options.change) && amendment.version < to_version(now - kMaxRepetitionAge))
+    return "its window numbers are those from before that run, over an hour ago";
+  return {};
 }
 
 // The client's certificates that are not revoked, with their amendments.
@@ -102,6 +120,7 @@ struct Revision {
   std::vector<Identity> certificates;
   std::vector<Revocation> entries;     // Those that network.toml lacks.
   std::vector<Revocation> amendments;  // Of this command: one for each certificate.
+  std::optional<Error> conflict;       // Set if one of them is of an earlier run, and may not be what this one names.
 };
 
 // `node_entries` count as if network.toml had them.
@@ -151,6 +170,11 @@ Result<> sign_change(const AmendOptions& options, const RightsChange& change, co
           "grant {} has this change from an unconfirmed run, so it is only sent again; to apply it a second "
           "time, pass {} in place of {}",
           identity.serial, options.target == identity.name ? identity.serial : identity.name, options.target);
+      if (const std::string_view cause = describe_repetition_conflict(options, *current, now); !cause.empty()) {
+        revision.conflict = Error{fmt::format(
+            "grant {} was not changed again: it has the amendment of an earlier run, and {}; check its windows",
+            identity.serial, cause)};
+      }
       revision.amendments.push_back(*current);
       continue;
     }
@@ -193,7 +217,8 @@ ExitStatus distribute_revision(const AmendOptions& options, const std::string& c
     if (list.is_denied(identity)) spdlog::warn("grant {} stays suspended until `feedrelay resume`", identity.serial);
   }
   if (options.is_json) print_json(document);
-  const ExitStatus status = report_outcomes(*outcomes, options.is_json ? "" : kConfirmationText);
+  ExitStatus status = report_outcomes(*outcomes, options.is_json || revision.conflict ? "" : kConfirmationText);
+  if (revision.conflict) status = report_failure(ExitStatus::kBadUsage, *revision.conflict);
   if (outcomes->at(RevocationClient::Outcome::kConfirmed).empty()) return status;
   // A command that is killed before its result is out will be repeated.
   std::ignore = std::fflush(stdout);
