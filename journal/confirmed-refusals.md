@@ -17,8 +17,16 @@ An ingest or archive asks its region's gateways. A gateway asks those of the oth
 own only while it is confirmed, or a venue whose hosts start together would confirm itself. Edges ask nobody, because
 only the gateways' refusal ends a subscriber.
 
-**Cost.** Two small datagrams a second for each ingest, gateway and archive. In a region that reaches no other, expired
-and suspended clients keep retrying, and report their nodes as unreachable.
+**Cost.** Two small datagrams a second for each ingest, gateway and archive. A client that an unconfirmed node denies keeps
+retrying, and reports its nodes as unreachable.
+
+**A node that has lost its sources.** At first no refusal was final then, so the failure of another region kept
+suspended holders from exiting. Such a node cannot tell that failure from a partition with a `resume` on the other side.
+But its list was current while it ran, and a command that does not reach it says so. It therefore refuses holders for
+good again, with two exceptions. A window that has ended since the last match may have been extended for extra time. And
+for 3 s after its first such refusal, the process may only have been paused. Publishers always keep retrying, because
+their exit ends the recording. The cost: a holder whose `resume` has not reached its isolated region exits with 3, as in
+0.3.0.
 
 **Limit.** Nodes that all lack an entry confirm each other: two regions that start before a third, or the nodes of a
 network of one region. The simulator's nodes store no entries, and have no sources.

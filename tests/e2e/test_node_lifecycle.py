@@ -69,6 +69,54 @@ def test_a_publisher_waits_until_its_ingests_have_heard_a_gateway(network, chang
     assert publisher.poll() is None
 
 
+def test_a_publisher_exits_once_its_ingests_know_that_its_refusal_is_final(network):
+    profile_path = network.grant_profile("venue", "--venue", "stadium", "--feeds", "other-*")
+    network.start_nodes("ingest-1", "ingest-2")
+    events_path = network.directory / "publisher.jsonl"
+    options = ["--profile", profile_path, "--feed", "feed-0", "--input", f"udp://{network.host}:7000"]
+    options += ["--spool-dir", network.directory / "spool", "--events", events_path]
+    publisher = network.start_process("publisher", "publish", *options)
+    wait_until(lambda: read_events(events_path, "refused"), "the publisher is refused")
+    assert "retry_after_ms" in read_events(events_path, "refused")[0]
+    network.start_nodes("gateway-east", "gateway-west")
+    assert publisher.wait(30) == 3
+
+
+def start_subscriber(network, profile_path):
+    options = ["--profile", profile_path, "--feed", "feed-0", "--output", f"udp://{network.host}:7000"]
+    return network.start_process("subscriber", "subscribe", *options)
+
+
+def test_a_holder_without_the_feed_exits_after_the_other_region_has_failed(network):
+    profile_path = network.grant_profile("tv", "--region", "west", "--feeds", "other-*")
+    network.start_nodes("gateway-east", "gateway-west")
+    assert start_subscriber(network, profile_path).wait(30) == 3
+    network.stop_process("gateway-east", signal.SIGKILL)
+    time.sleep(3)  # The lifetime of a confirmation.
+    assert start_subscriber(network, profile_path).wait(30) == 3
+
+
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="the gateway cannot tell whether it has missed a `resume`")
+def test_a_suspended_holder_exits_although_its_gateway_has_never_reached_another_region(network):
+    profile_path = network.grant_profile("tv", "--region", "west", "--feeds", "*")
+    run_feedrelay("suspend", "--config", network.config_path, "tv")
+    network.start_nodes("gateway-west")
+    assert start_subscriber(network, profile_path).wait(6) == 3
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a gateway does not compare its configuration with those of others")
+def test_a_gateway_that_has_missed_a_reload_refuses_no_added_feed_for_good(network):
+    profile_path = network.grant_profile("tv", "--region", "west", "--feeds", "*")
+    network.edit_config('name = "feed-0"', 'name = "earlier-feed"')
+    network.start_nodes("gateway-west")
+    network.edit_config('name = "earlier-feed"', 'name = "feed-0"')
+    network.start_nodes("gateway-east")
+    subscriber = start_subscriber(network, profile_path)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        subscriber.wait(10)
+    assert subscriber.poll() is None
+
+
 @pytest.mark.parametrize("signal_count", [1, 2])
 def test_a_node_stops_although_nobody_reads_its_log(network, signal_count):
     reader, writer = os.pipe()

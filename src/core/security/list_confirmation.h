@@ -1,5 +1,5 @@
 // Whether a node's RevocationList is known to be current. A node that was down or cut off may lack an amendment or the
-// end of a suspension, so it refuses a client for good only while a source has just shown the same digest.
+// end of a suspension, so a source has to show the same digest before it refuses a client for good.
 #pragma once
 
 #include <mutex>
@@ -7,6 +7,7 @@
 #include <string>
 
 #include "core/base/units.h"
+#include "core/security/identity.h"
 
 namespace feedrelay {
 
@@ -32,11 +33,15 @@ class ListConfirmation {
     const std::lock_guard lock(mutex_);
     return source_names_.empty() || now - match_time_ < max_age;
   }
+  // Whether `client`, to which the list denies a request, is refused for good. If the sources have become unreachable,
+  // that holds for a holder none of whose windows has ended since, from kLifetime after the first such call.
+  bool decide_finality(Instant now, WallTime wall_time, const Identity& client);
 
  private:
   mutable std::mutex mutex_;
   std::set<std::string> source_names_;
   Instant match_time_ = kLongAgo;
+  Instant unconfirmed_refusal_time_ = kLongAgo;  // Of the first one since match_time_, if it is later than that.
 };
 
 }  // namespace feedrelay

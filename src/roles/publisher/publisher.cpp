@@ -750,7 +750,9 @@ class Publisher::State final : public FeedProvider {
   }
 
   void report_verdict(Instant now, const Verdict& verdict) {
-    if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason) return;
+    if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason &&
+        verdict_->is_final_refusal() == verdict.is_final_refusal())
+      return;
     verdict_ = verdict;
     if (options_.on_verdict) options_.on_verdict(now, verdict);
   }

@@ -144,8 +144,9 @@ tl::expected<Duration, CloseReason> ConnectionTable::check_certificates(Instant 
 }
 
 bool ConnectionTable::is_rejection_final(Instant now, const Identity& client) const {
-  return environment_.credentials.get_revocations().get_confirmation().is_confirmed(now) ||
-         has_listed_serial(revoked_serials_, client) || revocations_.is_revoked(client);
+  ListConfirmation& confirmation = environment_.credentials.get_revocations().get_confirmation();
+  return has_listed_serial(revoked_serials_, client) || revocations_.is_revoked(client) ||
+         confirmation.decide_finality(now, environment_.get_wall_time(now), client);
 }
 
 const TokenKeys& ConnectionTable::get_token_keys() {

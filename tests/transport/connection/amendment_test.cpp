@@ -125,6 +125,33 @@ TEST_F(ConfirmationTest, AnExpiryIsFinalOnlyWhileASourceAnswers) {
   EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
 }
 
+TEST_F(ConfirmationTest, AHolderIsRefusedAfterTheLossOfTheSourcesUnlessItHasExpiredSince) {
+  const auto issue_holder_credentials = [](Duration lifetime) {
+    Identity identity = make_client_identity("holder", {{}, {"*"}});
+    identity.expiry = kTestStartWallTime + lifetime;
+    return issue_credentials(identity);
+  };
+  TestEndpoint suspended_holder(network, {make_test_address(7)}, issue_holder_credentials(1h));
+  TestEndpoint expired_holder(network, {make_test_address(8)}, issue_holder_credentials(0s));
+  TestEndpoint expiring_holder(network, {make_test_address(9)}, issue_holder_credentials(15s));
+  add_entry(server,
+            sign_revocation({suspended_holder.credentials.get_identity().serial, CertificateState::kSuspended}));
+  for (int step = 0; step < 2; ++step) {
+    EXPECT_EQ(dial_server(suspended_holder), CloseReason::kClosedByPeer);
+    network.run_for(ListConfirmation::kLifetime);
+  }
+  second_node.dial(server);
+  network.run_for(2s);
+  second_node.host.node = nullptr;
+  network.run_for(10s);
+  EXPECT_EQ(dial_server(suspended_holder), CloseReason::kClosedByPeer);
+  network.run_for(ListConfirmation::kLifetime);
+  EXPECT_EQ(dial_server(suspended_holder), CloseReason::kRevoked);
+  EXPECT_EQ(dial_server(expired_holder), CloseReason::kExpired);
+  EXPECT_EQ(dial_server(expiring_holder), CloseReason::kClosedByPeer);
+  EXPECT_EQ(dial_server(expired_client), CloseReason::kClosedByPeer);
+}
+
 TEST_F(ConfirmationTest, ASourceThatIsUnconfirmedItselfConfirmsNothing) {
   get_list(second_node).get_confirmation().set_sources({"third"});
   second_node.dial(server);

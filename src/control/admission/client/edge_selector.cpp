@@ -109,7 +109,9 @@ class Selector final : public EdgeSelector {
 
  private:
   void report_verdict(Instant now, const Verdict& verdict) {
-    if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason) return;
+    if (verdict_ && verdict_->decision == verdict.decision && verdict_->reason == verdict.reason &&
+        verdict_->is_final_refusal() == verdict.is_final_refusal())
+      return;
     const bool was_queued = verdict_ && verdict_->decision == Decision::kQueued;
     if (!was_queued || verdict.decision != Decision::kQueued) {
       verdict_deadline_ = verdict.decision == Decision::kQueued ? now + kQueueTimeout : kNever;

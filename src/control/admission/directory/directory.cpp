@@ -505,8 +505,9 @@ class Directory final : public RelayAdmissionService {
     leave_queue(client);
     client.reply = {.verdict = make_verdict(Decision::kRefused, denial)};
     // An amendment that this node has missed may cover the feed.
+    ListConfirmation& confirmation = environment_.credentials.get_revocations().get_confirmation();
     if (denial == Denial::kForbidden &&
-        !environment_.credentials.get_revocations().get_confirmation().is_confirmed(now))
+        !confirmation.decide_finality(now, environment_.get_wall_time(now), client.identity))
       client.reply.verdict.retry_after = 1s;
     ++status_.refusals[client.reply.verdict.reason];
     record_waiting(now, client, denial, is_final(denial) ? RequestOutcome::kRejected : RequestOutcome::kRefused);
