@@ -14,4 +14,4 @@
 
 **Tests.** `regressions/lossy-venue.toml` and `FetchesWaitForALateLivePathBeforeThereIsABacklog`.
 
-**Still open.** After an outage of two archives, a backlog can still be saved slowly on an idle link with 3% loss: 18 s for one of six feeds. A lag during the outage no longer causes that (`ALagOfTheLivePathDuringAnOutageDoesNotSlowTheBacklog`). Ignoring a channel's first rate reduction did not end it either, and was not kept.
+**Afterwards.** See [backlog-throttled-after-archive-outage.md](backlog-throttled-after-archive-outage.md) for the slow backlog that remained.

@@ -46,6 +46,8 @@ DataRate get_pause_rate(DataRate input_rate) { return std::max(input_rate * kPau
 void BacklogLimiter::update(Instant now, const Sample& sample) {
   const Instant previous_time = std::exchange(update_time_, now);
   if (!sample.has_archives) outage_time_ = now;
+  const bool is_idle = sample.send_rate == DataRate{};
+  if (is_idle) idle_time_ = now;
   live_start_time_ = sample.live_lag ? std::optional(live_start_time_.value_or(now)) : std::nullopt;
   had_live_path_ |= sample.live_lag && !sample.has_backlog;
   is_live_path_saving_ = sample.has_backlog && sample.live_lag && sample.recent_save_lag < kFetchLag;
@@ -57,12 +59,14 @@ void BacklogLimiter::update(Instant now, const Sample& sample) {
     rate_limit_ = get_pause_rate(sample.input_rate);
     return;
   }
-  if (!sample.has_backlog || !sample.live_lag) {
+  // A lag that has ended while the backlog waits for archives says nothing about the rate that the link has left.
+  if (!sample.has_backlog || !sample.live_lag || (is_idle && !sample.has_archives)) {
     base_rate_ = kUnlimitedRate;
     has_met_bottleneck_ = false;
   } else if (sample.congestion_time > previous_time) {
     set_base_rate(std::min(sample.send_rate * kCongestionRateFraction, get_grown_rate()), sample);
-    has_met_bottleneck_ = true;
+    // Until the channels have sent for a whole interval, send_rate is below the rate that met the congestion.
+    has_met_bottleneck_ |= idle_time_ < previous_time;
   } else if (sample.send_rate > rate_limit_ * kUsedFraction) {
     growth_time_ += now - previous_time;
   }
@@ -84,7 +88,8 @@ void BacklogLimiter::pause_backlog(Instant now, const Sample& sample) {
     late_start_time_ = now;
     // The backlog is the cause only if it has run beside a timely live path. After a cut, the catch-up is.
     const bool is_sending = sample.has_backlog && sample.send_rate > sample.input_rate * kMinBaseRateFraction;
-    has_met_bottleneck_ |= is_sending && now - pause_time_ - kMaxLiveLag > sample.live_lag;
+    const Instant start_time = std::max(pause_time_ + kMaxLiveLag, idle_time_);
+    has_met_bottleneck_ |= is_sending && now - start_time > sample.live_lag;
     set_base_rate(std::min(sample.send_rate, rate_limit_) * kLateRateFraction, sample);
   }
   pause_time_ = now;

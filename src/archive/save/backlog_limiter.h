@@ -44,6 +44,7 @@ class BacklogLimiter {
 
   Instant update_time_ = kLongAgo;
   Instant outage_time_ = kLongAgo;  // When too few archives were last usable.
+  Instant idle_time_ = kLongAgo;    // When no channel last had anything to send.
   std::optional<Instant> live_start_time_;
   bool had_live_path_ = false;
 

@@ -272,6 +272,49 @@ TEST(Saving, ALagOfTheLivePathDuringAnOutageDoesNotSlowTheBacklog) {
   EXPECT_GT(limiter.get_rate_limit(), sample.input_rate * 4);
 }
 
+TEST(Saving, ALagThatEndsDuringAnOutageDoesNotLimitTheBacklog) {
+  BacklogLimiter::Sample sample{.has_backlog = true, .live_lag = 900ms, .input_rate = DataRate::from_mbps(1)};
+  BacklogLimiter limiter;
+  limiter.update(Instant{1h}, sample);
+  sample.live_lag = 200ms;
+  limiter.update(Instant{1h} + 250ms, sample);
+  sample.has_archives = true;
+  limiter.update(Instant{1h} + 500ms, sample);
+  EXPECT_EQ(limiter.get_rate_limit(), kUnlimitedRate);
+}
+
+TEST(Saving, ALagThatStartedBeforeTheBacklogWasSentDoesNotSlowIt) {
+  BacklogLimiter::Sample sample{.has_backlog = true, .live_lag = 400ms, .input_rate = DataRate::from_mbps(1)};
+  BacklogLimiter limiter;
+  limiter.update(Instant{1h}, sample);
+  sample.has_archives = true;
+  sample.live_lag = 650ms;
+  sample.send_rate = sample.input_rate;
+  limiter.update(Instant{1h} + 250ms, sample);
+  sample.live_lag = 200ms;
+  for (Duration time = 500ms; time <= 3s; time += 250ms) {
+    sample.send_rate = limiter.get_rate_limit();
+    limiter.update(Instant{1h} + time, sample);
+  }
+  EXPECT_GT(limiter.get_rate_limit(), sample.input_rate * 4);
+}
+
+TEST(Saving, OnlyCongestionAfterTheFirstIntervalSlowsTheBacklog) {
+  const auto measure_growth = [](Duration congestion_offset) {
+    BacklogLimiter::Sample sample{
+        .has_backlog = true, .has_archives = true, .live_lag = 200ms, .input_rate = DataRate::from_mbps(1)};
+    BacklogLimiter limiter;
+    for (Duration time{}; time <= 2s; time += 250ms) {
+      if (time == congestion_offset) sample.congestion_time = Instant{1h} + time;
+      limiter.update(Instant{1h} + time, sample);
+      sample.send_rate = time < congestion_offset ? sample.input_rate : limiter.get_rate_limit();
+    }
+    return limiter.get_rate_limit() / sample.input_rate;
+  };
+  EXPECT_GT(measure_growth(250ms), 4);
+  EXPECT_LT(measure_growth(500ms), 1);
+}
+
 TEST(Saving, FetchesWaitForALateLivePathBeforeThereIsABacklog) {
   BacklogLimiter limiter;
   limiter.update(Instant{1h}, {.has_archives = true, .live_lag = 1s, .input_rate = DataRate::from_mbps(1)});
