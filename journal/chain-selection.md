@@ -43,3 +43,6 @@ Before, it read 32,768, and only if the side range had selected timestamps.
 `delete` reads the whole 31 s at any rate. No format or message changed.
 
 **Test.** `SelectionModelTest` has lags from -30 to 30 s, clock steps, outdated links and dropouts, and compares random clips, listings, time shifts and deletions with the encoder's stream.
+
+`ReplayModelTest` adds loss, reordering, batches and recordings without links. Within 0.2 s of a takeover it accepts either publisher's timestamps for a deletion, because the comparison of their clocks was up to 0.1 s off in its seeds.
+Before that it requires the replaced publisher's to select, and after that it forbids it.

@@ -140,6 +140,19 @@ class Placer {
     return chain_[alignment_.matches[side_index].chain_index].time - side_[side_index].time;
   }
 
+  // The largest offset of the aligned packets from `side_index` forwards, or the smallest one backwards, within
+  // kMaxPause. The offsets of unmatched packets vary as much, so only a larger difference in time proves their order.
+  std::optional<Duration> find_extreme_offset(size_t side_index, bool is_forward) const {
+    std::optional<Duration> extreme = find_offset(side_index);
+    if (!extreme) return {};
+    for (size_t index = side_index; index < side_.size(); is_forward ? ++index : --index) {
+      if (std::chrono::abs(side_[index].time - side_[side_index].time) > kMaxPause) break;
+      const Duration offset = find_offset(index).value_or(*extreme);
+      extreme = is_forward ? std::max(*extreme, offset) : std::min(*extreme, offset);
+    }
+    return extreme;
+  }
+
   void place_interval(const AlignedInterval& interval) {
     if (interval.side_begin == interval.side_end) return;
     const std::optional<Duration> start_offset = find_offset(interval.side_begin - 1);
@@ -214,9 +227,10 @@ class Placer {
     const bool is_start_joined = interval.is_start_aligned && chain_index <= filling.unordered_begin &&
                                  filling.next_index == interval.side_begin;
     const bool is_end_joined = interval.is_end_aligned && chain_index >= filling.unordered_end;
-    size_t begin =
-        is_start_joined ? filling.next_index : find_side_index(start_time + 1ns, filling.start_offset, filling);
-    size_t end = is_end_joined ? interval.side_end : find_side_index(end_time, filling.end_offset, filling);
+    const Duration min_offset = find_extreme_offset(interval.side_begin - 1, false).value_or(filling.start_offset);
+    const Duration max_offset = find_extreme_offset(interval.side_end, true).value_or(filling.end_offset);
+    size_t begin = is_start_joined ? filling.next_index : find_side_index(start_time + 1ns, min_offset, filling);
+    size_t end = is_end_joined ? interval.side_end : find_side_index(end_time, max_offset, filling);
     if (begin >= end && !is_start_joined && !is_end_joined) return;
 
     // The offset may be that of another publisher than the one next to the break, so the clocks count too.
@@ -359,10 +373,18 @@ class Placer {
   void build_output() {
     std::vector<size_t> inserted;  // Side indexes.
     std::vector<bool> is_aligned(chain_.size());
+    // The chain indexes that the side range spans. It lacks none of the other packets.
+    size_t span_begin = input_.state.has_started ? 0 : chain_.size();
+    size_t span_end = input_.has_side_ended ? 0 : chain_.size();
     for (size_t index = 0; index < side_.size(); ++index) {
       const SideMatch& match = alignment_.matches[index];
-      if (insertions_[index].chain_index != kNotInserted) inserted.push_back(index);
+      const bool is_inserted = insertions_[index].chain_index != kNotInserted;
+      if (is_inserted) inserted.push_back(index);
       if (match.kind == MatchKind::kAligned) is_aligned[match.chain_index] = true;
+      if (!is_inserted && !match.is_duplicate()) continue;
+      const size_t chain_index = is_inserted ? insertions_[index].chain_index : match.chain_index;
+      span_begin = std::min(span_begin, chain_index);
+      span_end = std::max(span_end, is_inserted ? chain_index : chain_index + 1);
     }
     result_.is_estimated = alignment_.is_loop && !result_.state.is_offset_proven && !alignment_.anchors.empty();
     std::vector<ReplayPacket>& output = result_.output;
@@ -375,7 +397,7 @@ class Placer {
       if (index == chain_.size()) break;
       output_indexes[index] = output.size();
       output.push_back(chain_[index]);
-      output.back().is_unaligned |= is_anchored(index) && !is_aligned[index];
+      output.back().is_unaligned |= index >= span_begin && index < span_end && is_anchored(index) && !is_aligned[index];
       result_.is_anchored.push_back(is_anchored(index));
     }
     for (const auto& [index, follows_cut] : fill_ends_) {

@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "tests/archive/test_assembly.h"
 #include "tests/media/ts_builder.h"
 
@@ -153,6 +155,37 @@ TEST(ReplayAssembler, NamesTheLossesOfTwoInputsThatHaveNoRecordedOrder) {
   const Assembly assembly = splice_epochs("abcd fghij lm op rstu", "abcdefghi kl no qrstu");
   EXPECT_ASSEMBLY(assembly, "abcdefghijlmoprstu unordered:knq");
   EXPECT_FALSE(assembly.is_complete());
+}
+
+// The chain resumes with a batch whose first packet the side range lacks. The packet that the chain lacks follows it.
+TEST(ReplayAssembler, AFillEndsBeforeThePacketsThatJitterLeavesUnordered) {
+  const std::string dropout(12, ' ');
+  const Assembly assembly =
+      assemble_unlinked({{.payloads = "abcd" + dropout + "q stuvwxyz01", .interval = 100ms, .batch_interval = 400ms},
+                         {.payloads = "abcdefghijklmnop rstuvwxyz01", .interval = 100ms}});
+  EXPECT_ASSEMBLY(assembly, "abcdefghijklmnopqstuvwxyz01 unordered:r");
+}
+
+// A window may end next to the packet that the fill's input lacks. The third recording is far from that packet.
+TEST(ReplayAssembler, ADistantSideRangeDoesNotSeparateAFillFromItsAnchors) {
+  constexpr uint64_t kPacketCount = 2500;
+  const auto get_time = [](uint64_t number) { return kAssemblyStartTime + static_cast<int64_t>(number) * 20ms; };
+  std::vector<uint64_t> expected(kPacketCount);
+  std::iota(expected.begin(), expected.end(), 0);
+  for (uint64_t last = 490; last < 540; ++last) {
+    std::vector<TestRecording> recordings(3);
+    recordings[0].link_as_root();
+    recordings[1].marks.role = recordings[2].marks.role = EpochRole::kStandby;
+    for (const uint64_t number : expected) {
+      const Buffer payload = make_number_payload(number);
+      if (number <= last || number > last + 150) recordings[0].add_packet(get_time(number), payload);
+      const bool is_in_batch = number + 2 >= last && number <= last + 2;
+      if (number >= 400 && number <= last + 150 && number != last - 1)
+        recordings[1].add_packet(get_time(is_in_batch ? last - 2 : number), payload);
+      if (number >= 100 && number < 200) recordings[2].add_packet(get_time(number), payload);
+    }
+    EXPECT_TRUE(assemble_recordings(recordings).list_numbers() == expected) << "the break follows packet " << last;
+  }
 }
 
 TEST(ReplayAssembler, FillsHolesIfBothInputsLoseManyDatagramsOfRtp) {

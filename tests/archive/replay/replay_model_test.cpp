@@ -104,9 +104,12 @@ class ReplayModel {
       const PayloadId id = before.payloads[index];
       const auto is_in_range = [&](WallTime time) { return time >= from && time < to; };
       const bool is_selected = is_in_range(before.timestamps[index]);
-      // Until the successor's first packet, the replaced publisher's timestamps select too. See SelectionModelTest.
+      // Until the successor's first packet, the replaced publisher's timestamps select too.
       const auto tail_time = tail_times_.find(id);
-      if (!is_selected && tail_time != tail_times_.end() && is_in_range(tail_time->second)) continue;
+      if (!is_selected && tail_time != tail_times_.end() && is_in_range(tail_time->second)) {
+        ASSERT_FALSE(early_tail_.contains(id) && returned.contains(id)) << "not erased: " << id.second;
+        continue;
+      }
       if (is_selected || aired_.contains(id)) {
         ASSERT_NE(returned.contains(id), is_selected) << "payload " << id.second;
       }
@@ -188,16 +191,19 @@ class ReplayModel {
     host.is_recording = true;
   }
 
+  bool is_input_lost(const Host& host, uint64_t index) const {
+    return input_fault_ >= InputFault::kLoss && Random(~host.seed + index).draw_index(100) < kLossPercent;
+  }
+
   void publish_input(Host& host, uint64_t index, Duration age) {
     const bool has_fault = Random(host.seed + index / 2).draw_index(100) < kLossPercent;
-    const bool is_lost = Random(~host.seed + index).draw_index(100) < kLossPercent;
     const PayloadId id{host.encoder, input_fault_ == InputFault::kReordering && has_fault ? index ^ 1 : index};
-    if (&host == replaced_host_ && tick_ <= tail_end_tick_) tail_times_[id] = host.publisher.get_time() - age;
-    if (input_fault_ >= InputFault::kLoss && is_lost) return;
+    if (&host == replaced_host_ && tick_ <= takeover_tick_ + kBoundaryTicks) tail_times_[id] = host.publisher.get_time() - age;
+    if (is_input_lost(host, index)) return;
+    if (&host == replaced_host_ && tick_ + kBoundaryTicks < takeover_tick_) early_tail_.insert(id);
     const uint64_t step = index - std::exchange(host.last_index, index);
     host.publisher.publish(id, age, input_fault_ == InputFault::kRtpLoss && step <= kMaxRtpStep ? step : 0);
     if (host.publisher.has_live_path) aired_.insert(id);
-    if (&host != replaced_host_ && age == 0s) tail_end_tick_ = std::min(tail_end_tick_, tick_ + kBoundaryTicks);
   }
 
   void run_ticks(uint64_t count) {
@@ -315,7 +321,9 @@ class ReplayModel {
     add_history(
         fmt::format("is replaced: late {}, cut {}, accepted {}", is_late, has_cut, replaced.publisher.is_accepted));
     replaced_host_ = is_seamless ? &replaced : nullptr;
-    tail_end_tick_ = std::numeric_limits<uint64_t>::max();
+    uint64_t first_index = cut_index;
+    while (is_input_lost(successor, first_index)) ++first_index;
+    takeover_tick_ = std::max(tick_, get_arrival_tick(successor, first_index));
     run_ticks(is_late ? draw_ticks() : 25);
     successor.publisher.start_epoch(has_cut ? std::optional(cut) : std::nullopt);
     link_epoch(successor, has_cut ? std::optional(StreamPosition{cut.epoch, cut.end}) : std::nullopt,
@@ -357,8 +365,9 @@ class ReplayModel {
   uint64_t tick_ = kFirstTick;
   std::set<PayloadId> aired_;
   const Host* replaced_host_ = nullptr;       // At the last seamless cut.
-  uint64_t tail_end_tick_ = 0;                // When its successor had caught up, by any comparison of the clocks.
-  std::map<PayloadId, WallTime> tail_times_;  // Its timestamps between the two.
+  uint64_t takeover_tick_ = 0;  // Of the cut, or of the successor's first timestamp if that is later.
+  std::map<PayloadId, WallTime> tail_times_;  // Its timestamps that may precede the takeover.
+  std::set<PayloadId> early_tail_;  // Its packets that certainly do.
   std::string history_;
 };
 
@@ -375,7 +384,8 @@ TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_model_seeds(60));
 // A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.
 // Packets that have aired before a deletion's times lie between two fills that it erases.
-INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320, 60690));
+// A window ends one packet before a fill. A fill ends at a batch whose first packet it lacks.
+INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320, 60690, 71048, 51250));
 
 }  // namespace
 }  // namespace feedrelay
