@@ -4,8 +4,8 @@
 
 **Symptom.** With 3% loss on the backbone, a backlog of 8 s took 12 to 18 s to save.
 
-**Cause.** `BacklogLimiter` drew conclusions about the link from times at which the backlog was not being sent. Logs of its samples in failing runs showed three cases. The earlier attempts in
-[lossy-venue-slows-down.md](lossy-venue-slows-down.md) each left one of them.
+**Cause.** `BacklogLimiter` drew conclusions about the link from times at which the backlog was not being sent. Logs of its samples in failing runs showed three cases. Earlier attempts are in
+[lossy-venue-slows-down.md](lossy-venue-slows-down.md).
 
 | Sample | Effect | Fix |
 |---|---|---|

@@ -236,14 +236,15 @@ class Aligner {
     process_part(interval);
   }
 
-  // Between two anchors, a payload only has to be unique there.
+  // Between two anchors, a payload only has to be unique there. The first of them may be in an earlier window.
   std::vector<Anchor> find_inner_anchors(const AlignedInterval& interval) const {
     const ReplayPackets chain = chain_.subspan(interval.chain_begin, interval.chain_end - interval.chain_begin);
     const ReplayPackets side = side_.subspan(interval.side_begin, interval.side_end - interval.side_begin);
-    if (result_.anchors.empty() || chain.empty() || side.empty() ||
+    const bool has_anchors = !result_.anchors.empty();
+    if ((!has_anchors && !input_.is_start_anchored) || chain.empty() || side.empty() ||
         std::ranges::equal(chain, side, {}, &ReplayPacket::digest, &ReplayPacket::digest))
       return {};
-    const bool is_inner = interval.side_begin > result_.anchors.front().side_index &&
+    const bool is_inner = has_anchors && interval.side_begin > result_.anchors.front().side_index &&
                           interval.side_end <= result_.anchors.back().side_index;
     const DigestIndex chain_digests(chain);
     const DigestIndex side_digests(side);

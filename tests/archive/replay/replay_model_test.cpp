@@ -198,7 +198,8 @@ class ReplayModel {
   void publish_input(Host& host, uint64_t index, Duration age) {
     const bool has_fault = Random(host.seed + index / 2).draw_index(100) < kLossPercent;
     const PayloadId id{host.encoder, input_fault_ == InputFault::kReordering && has_fault ? index ^ 1 : index};
-    if (&host == replaced_host_ && tick_ <= takeover_tick_ + kBoundaryTicks) tail_times_[id] = host.publisher.get_time() - age;
+    if (&host == replaced_host_ && tick_ <= takeover_tick_ + kBoundaryTicks)
+      tail_times_[id] = host.publisher.get_time() - age;
     if (is_input_lost(host, index)) return;
     if (&host == replaced_host_ && tick_ + kBoundaryTicks < takeover_tick_) early_tail_.insert(id);
     const uint64_t step = index - std::exchange(host.last_index, index);
@@ -365,9 +366,9 @@ class ReplayModel {
   uint64_t tick_ = kFirstTick;
   std::set<PayloadId> aired_;
   const Host* replaced_host_ = nullptr;       // At the last seamless cut.
-  uint64_t takeover_tick_ = 0;  // Of the cut, or of the successor's first timestamp if that is later.
+  uint64_t takeover_tick_ = 0;                // Of the cut, or of the successor's first timestamp if that is later.
   std::map<PayloadId, WallTime> tail_times_;  // Its timestamps that may precede the takeover.
-  std::set<PayloadId> early_tail_;  // Its packets that certainly do.
+  std::set<PayloadId> early_tail_;            // Its packets that certainly do.
   std::string history_;
 };
 

@@ -17,7 +17,6 @@ TIMEOUT_S = 120
 # The end of the script, or of unshare, kills every process in the PID namespace.
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 BUGS = {
-    "backlog_is_throttled_after_archive_outage": "a backlog is saved slowly on an idle, lossy link",
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
     "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
     "newcomers_overload_backbone": "admission counts only the edges' uplinks",
