@@ -11,7 +11,7 @@ just when a takeover or a restart needs it. A standby that had been connected fo
 **Fix.** The invariant is that an estimate belongs to two clocks, and outlives the connection that measured it. A new link starts from the best earlier one:
 
 - The publisher estimates each ingest's clock from its requests, also as a standby and across reconnections, and appends that to its requests until it is accepted.
-- The ingest keeps for 60 s what it has measured of each feed's publisher. A new publisher from the same IP address inherits it, which covers a restart and a further feed of one host.
+- The ingest keeps for 60 s what it has measured of each feed's publisher. A new publisher with the same IP address and boot time inherits it, which covers a restart and a further feed of one host.
 
 The link's first sample takes an estimate only if that needs no negative transit, and if its round trip was over 5 ms shorter. A wrong one is corrected when the queue drains.
 

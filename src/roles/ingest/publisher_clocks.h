@@ -7,16 +7,19 @@
 #include <vector>
 
 #include "core/base/clock_estimate.h"
+#include "roles/protocol/publish_messages.h"
 #include "transport/connection/connection.h"
 
 namespace feedrelay {
 
 class PublisherClocks {
  public:
-  void record_estimate(Instant now, const Connection& connection, const std::string& feed,
+  void record_estimate(Instant now, const Connection& connection, const PublishRequest& request,
                        const ClockEstimate& estimate);
-  // Those of the publishers that have shared an IP address with `connection` within ClockEstimate::kLifetime.
-  std::vector<ClockEstimate> list_estimates(Instant now, const Connection& connection) const;
+  // Those of the publishers that have shared an IP address with `connection`, and a pair of clocks with `request`,
+  // within ClockEstimate::kLifetime.
+  std::vector<ClockEstimate> list_estimates(Instant now, const Connection& connection,
+                                            const PublishRequest& request) const;
 
  private:
   using IpAddress = decltype(SocketAddress::ip);
@@ -24,6 +27,7 @@ class PublisherClocks {
     ClockEstimate estimate;
     Instant time;
     std::vector<IpAddress> addresses;
+    Checkpoint epoch_start;
   };
 
   static std::vector<IpAddress> list_addresses(const Connection& connection);

@@ -76,7 +76,7 @@ class PublisherGate::Session final : public ConnectionHandler {
     receive_time_ = now;
     permit_epochs();
     if (const std::optional<ClockEstimate> estimate = link->get_clock_estimate(now))
-      gate_.clocks_.record_estimate(now, *connection, request.feed, *estimate);
+      gate_.clocks_.record_estimate(now, *connection, request, *estimate);
   }
 
   void describe_other_publishers(Instant now, PublishReply& reply) {
@@ -422,7 +422,7 @@ void PublisherGate::open_link(Instant now, Session& session) {
   session.permit_epochs();
   session.acceptance_time = now;
   session.link->attach(now, session.connection);
-  std::vector<ClockEstimate> estimates = clocks_.list_estimates(now, *session.connection);
+  std::vector<ClockEstimate> estimates = clocks_.list_estimates(now, *session.connection, session.request);
   if (const std::optional<ClockEstimate>& reported = session.request.clock_estimate)
     estimates.push_back({-std::max(reported->offset, kLongAgo.time_since_epoch()), reported->round_trip});
   session.link->set_prior_clock_estimates(std::move(estimates));
