@@ -188,11 +188,11 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
   } else if (is_reception_fault(current_.state) && current_.gap_packets == 0 && current_.index > first_release_index_ &&
              current_.reason.empty()) {
     // Gaps precede the next release. Within an epoch their absence proves that nothing was published. Between epochs it
-    // does not, because the relays may have forgotten one.
+    // does not, because the relays may have forgotten one, unless the join is exact.
     if (!has_epoch_changed_) {
       current_.state = DeliveryState::kVenue;
     } else if (current_.state == DeliveryState::kNetwork) {
-      current_.state = DeliveryState::kBetweenEpochs;
+      current_.state = is_join_gapless_ ? DeliveryState::kVenue : DeliveryState::kBetweenEpochs;
     }
   }
   has_epoch_changed_ = false;
@@ -220,13 +220,10 @@ void DeliveryReporter::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   listener_.on_gap(now, epoch, range);
 }
 
-// Gaps precede this call. Without one, an exact join proves that the wait was for the successor's packets. The last
-// ones of its parent may have been published, and were then replaced.
+// The parent's gaps precede this call, and the successor's follow it. The parent's last packets may have been
+// published, and were then replaced.
 void DeliveryReporter::on_epoch_join(JoinFlags flags) {
-  if (flags.get_join() == EpochJoin::kExact && current_.state == DeliveryState::kNetwork && current_.gap_packets == 0 &&
-      current_.reason.empty() && current_.index > first_release_index_ && !has_epoch_changed_) {
-    current_.state = DeliveryState::kVenue;
-  }
+  is_join_gapless_ = flags.get_join() == EpochJoin::kExact && current_.gap_packets == 0 && !has_epoch_changed_;
   listener_.on_epoch_join(flags);
 }
 
@@ -251,6 +248,11 @@ void DeliveryReporter::on_late_packet(Duration lateness) {
 
 void DeliveryReporter::on_signal_changed(Instant now, bool has_signal) {
   has_signal_ = has_signal;
+  // The successor has yet to send, and a span of its silence may follow. Gaps precede this call, as they do a release.
+  if (has_signal && has_epoch_changed_ && is_join_gapless_ && current_.state == DeliveryState::kNetwork &&
+      current_.gap_packets == 0 && current_.reason.empty() && current_.index > first_release_index_) {
+    current_.state = DeliveryState::kVenue;
+  }
   listener_.on_signal_changed(now, has_signal);
 }
 

@@ -154,6 +154,7 @@ class DeliveryReporter final : public SuspensionListener {
   Instant counted_slot_ = kNever;     // The packets of earlier slots are released, or counted as missed.
   EpochId gap_epoch_{};               // Of the last gap.
   bool has_epoch_changed_ = false;    // Since the last release.
+  bool is_join_gapless_ = false;      // That was a single exact join, after no missed packet of the parent.
 
   // Before the first release: the newest epoch whose first packet has arrived, and that packet while its slot is ahead.
   EpochId started_epoch_{};

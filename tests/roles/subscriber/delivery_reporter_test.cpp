@@ -217,6 +217,30 @@ TEST_F(DeliveryReporterTest, TheWaitForAnExactJoinIsTheVenuesUnlessPacketsWereMi
   EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kVenue, kDelivering, kNetwork, kDelivering));
 }
 
+TEST_F(DeliveryReporterTest, TheWaitForAnExactSuccessorThatStartsSilentIsTheVenues) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(3s, false);
+  reporter_.on_epoch_join({EpochJoin::kExact, false});
+  reporter_.on_epoch_changed(now_, EpochId{8});
+  reporter_.on_signal_changed(now_, true);
+  reporter_.on_source_changed(now_, true);
+  run_for(1s, false);
+  EXPECT_EQ(spans_.at(2).state, kVenue);
+}
+
+TEST_F(DeliveryReporterTest, ABlackoutThatHidesTheStartOfAnExactSuccessorIsTheNetworks) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(6s, false);
+  reporter_.on_epoch_join({EpochJoin::kExact, false});
+  reporter_.on_epoch_changed(now_, EpochId{8});
+  run_for(1s, false);
+  reporter_.on_gap(now_, EpochId{8}, {0, 500});
+  reporter_.on_signal_changed(now_, true);
+  run_for(2s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kNetwork, kDelivering));
+  EXPECT_EQ(spans_[2].gap_packets, 500);
+}
+
 TEST_F(DeliveryReporterTest, TheWaitForAKeyframeIncludesTheFirstPacketAfterAPause) {
   DeliveryReporter joiner(feed_, 1, *this);
   const Instant acceptance_time = now_;
