@@ -96,6 +96,28 @@ TEST_F(FinalTotalsTest, TheWaitAfterAMatchIsFinalAndTheNextMatchLeavesItUnchange
   EXPECT_EQ(get_totals(query), totals);
 }
 
+TEST_F(FinalTotalsTest, TheWaitForAMatchIsProvisionalWhileNoIngestOfItsVenueIsReachable) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(10s);
+  const RecordQuery earlier_query = end_period();
+  is_cut_ = [](const std::string& sender, const std::string&) { return sender == "a-ingest"; };
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+  run_for(10s);
+  const RecordQuery query = end_period();
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+  EXPECT_FALSE(get_totals(earlier_query)["provisional"]);
+  EXPECT_FALSE(get_later_totals(query, kMaxAccountDelay)["provisional"]);
+
+  is_cut_ = [](const std::string&, const std::string&) { return false; };
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(10s);
+  EXPECT_FALSE(get_totals(query)["provisional"]);
+  EXPECT_GT(get_totals(query)["gap_seconds"], 5);
+}
+
 TEST_F(FinalTotalsTest, IncompleteTotalsAreProvisional) {
   const RecordQuery query = end_period();
   json report = create_report(query);
