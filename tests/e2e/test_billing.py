@@ -72,12 +72,14 @@ def test_a_killed_duplicate_subscriber_is_silent_and_no_gap(network, live_feed):
     network.start_nodes()
     live_feed.start()
     Subscription(network, "duplicate", profile_path=live_feed.profile_path).start_subscriber().wait_for_packets(300)
+    kill_time = time.monotonic()
     network.stop_process("duplicate", signal.SIGKILL)
     wait_for_view(network, lambda view: view["silent_subscriptions"] == 1, "the duplicate is silent")
     wait_for_view(network, lambda view: (view["state"], view["subscriptions"]) == ("at_risk", 2), "it stays counted")
     totals = read_totals(network, "holder")
     assert totals["gap_seconds_by_cause"]["unreported"] == 0
-    assert totals["unknown_seconds"] >= 3 and totals["provisional"]
+    # The silence begins at the last report, which may precede the kill by a few seconds.
+    assert 3 <= totals["unknown_seconds"] < time.monotonic() - kill_time + 5 and totals["provisional"]
 
 
 def test_a_subscriber_that_exits_while_its_edges_are_down_reports_to_a_gateway(network, live_feed):

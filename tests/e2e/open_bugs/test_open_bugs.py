@@ -30,6 +30,7 @@ BUGS = {
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
+    "outage_after_window_end_is_billed": "only an edge tells a subscriber that its window has ended",
     "suspended_client_retries_without_other_region": "a refusal is final only after another region has confirmed it",
     "later_amend_is_taken_for_a_repetition": "the record of an unconfirmed amendment outlives it",
 }

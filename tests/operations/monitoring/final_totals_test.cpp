@@ -118,6 +118,25 @@ TEST_F(FinalTotalsTest, TheWaitForAMatchIsProvisionalWhileNoIngestOfItsVenueIsRe
   EXPECT_GT(get_totals(query)["gap_seconds"], 5);
 }
 
+// Known issue. Such a match looks like the wait after the last one, which is to be final.
+TEST_F(FinalTotalsTest, AMatchWhosePublisherReachesNoIngestChangesNoFinalTotals) {
+  publishers_[0].state = PublisherState::kStopped;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(10s);
+  const std::string ingest_name = std::exchange(ingest_name_, {});
+  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+  run_for(10s);
+  const RecordQuery query = end_period();
+  const json totals = get_totals(query);
+  ingest_name_ = ingest_name;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(10s);
+  const bool is_unchanged = totals["provisional"] || totals == get_totals(query);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unchanged), "is_unchanged");
+}
+
 TEST_F(FinalTotalsTest, IncompleteTotalsAreProvisional) {
   const RecordQuery query = end_period();
   json report = create_report(query);
