@@ -1,4 +1,4 @@
-"""The time after a holder's window is no gap, also if its edges crash just before that end.
+"""The time between two windows is no gap, also if the edges crash just before the first one ends.
 
 With --control, no edge crashes.
 """
@@ -14,6 +14,8 @@ subscriber = cluster.start_subscriber("site-b0", [0])
 subscriber.wait_for_event("started")
 end_time = round(time.time() + 3)
 cluster.run_operator_command("amend", "site-b0", "--expires", end_time)
+next_window = ["--feeds", "*", "--not-before", "now+1h", "--expires", "now+2h"]
+cluster.run_operator_command("amend", "site-b0", "--add-window", *next_window)
 time.sleep(end_time - 0.5 - time.time())
 for name in [] if IS_CONTROL else cluster.select_hosts("edge"):
     cluster.processes[name].stop(signal.SIGKILL)
