@@ -182,6 +182,9 @@ class ChainBuilder {
     for (const Node* node : rivals) {
       SideRange& side = add_side_range(*node, node->segment.packets);
       if (node->link->join == EpochJoin::kExact) side.exact_parent = node->link->parent;
+      const std::optional<EpochMarks>& marks = node->epoch->knowledge.marks;
+      if (marks && node->link->parent && marks->predecessor == node->link->parent->epoch)
+        side.predecessor_end = node->link->parent;
       side.is_rival = node->is_rival;
       side.fork_epoch = node->fork_epoch;
       set_air_time(*node, AirTime::make_range(node->segment.start_time, node->segment.end_time), side);

@@ -34,6 +34,8 @@ struct SideRange {
   StreamRelation relation = StreamRelation::kUnknown;
   Duration offset{};                           // The chain's time of a payload minus this range's, by an exact link.
   std::optional<StreamPosition> exact_parent;  // Of a segment that a rival has displaced, by an exact link.
+  // Its spool has recorded the packets before this position first, so it fills no break between them.
+  std::optional<StreamPosition> predecessor_end;
   // The segment that a link puts directly after the range: its epoch and first packet.
   std::optional<std::pair<EpochId, Sequence>> next_packet;
   bool is_next_packet_exact = false;  // It continues the range's stream.

@@ -211,6 +211,8 @@ PlacementInput ReplayAssembler::make_input(ReplayPackets chain, const Window& wi
     input.start_index = find_packet(parent->epoch, parent->end - 1);
   }
   if (input.start_index) ++*input.start_index;
+  if (const std::optional<StreamPosition>& end = part.side->predecessor_end)
+    input.predecessor_index = find_packet(end->epoch, end->end - 1);
   if (part.side->next_packet && window.has_ended && window.packets.back().record.sequence + 1 == part.side->packets.end)
     input.end_index = find_packet(part.side->next_packet->first, part.side->next_packet->second);
   return input;

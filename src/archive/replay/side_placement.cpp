@@ -221,7 +221,7 @@ class Placer {
 
   void fill_break(size_t chain_index, Filling& filling) {
     const AlignedInterval& interval = filling.interval;
-    if (filling.next_index == interval.side_end) return;
+    if (filling.next_index == interval.side_end || chain_index <= input_.predecessor_index) return;
     const WallTime start_time = alignment_input_.get_previous_time(chain_index);
     const WallTime end_time = chain_index < chain_.size() ? chain_[chain_index].time : kEndOfTime;
     const bool is_start_joined = interval.is_start_aligned && chain_index <= filling.unordered_begin &&

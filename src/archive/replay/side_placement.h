@@ -35,6 +35,7 @@ struct PlacementInput {
   // By recorded links: the side range starts before this index of `chain`, or ends before it.
   std::optional<size_t> start_index;
   std::optional<size_t> end_index;
+  std::optional<size_t> predecessor_index;  // Of the packet before SideRange::predecessor_end.
 };
 
 struct SideDecision {

@@ -1,4 +1,6 @@
 // Compares replays with a model of what two publishers have published, aired and saved.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/replay/model_seeds.h"
 #include "tests/archive/test_publisher.h"
 
@@ -374,19 +376,27 @@ class ReplayModel {
 
 class ReplayModelTest : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) {
-  ReplayModel model(GetParam());
+void check_seed(uint64_t seed) {
+  ReplayModel model(seed);
   model.run_scenario();
   const PayloadRecord replay = replay_payloads(model.cluster);
   model.check_replay(replay);
   model.check_deletion(replay);
 }
 
+TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) { check_seed(GetParam()); }
+
+// A known issue: journal/bugs/deletion-before-second-takeover-leaves-copies.md.
+TEST(ReplayModelDeletion, ErasesTheTailBeforeTheSecondTakeoverFromOneEpoch) {
+  EXPECT_FATAL_FAILURE(check_seed(2352), "not erased");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_model_seeds(60));
 // A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.
 // Packets that have aired before a deletion's times lie between two fills that it erases.
 // A window ends one packet before a fill. A fill ends at a batch whose first packet it lacks.
-INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320, 60690, 71048, 51250));
+// A deletion ends just before a restart, whose epoch is a side range with anchors in a copy of another lag.
+INSTANTIATE_TEST_SUITE_P(Regressions, ReplayModelTest, testing::Values(911320, 60690, 71048, 51250, 1098));
 
 }  // namespace
 }  // namespace feedrelay
