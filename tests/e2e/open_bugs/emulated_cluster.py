@@ -74,15 +74,6 @@ class Process:
         self.popen.send_signal(signal_number)
         return self.popen.wait(20)
 
-    def list_saved_ranges(self):
-        return sorted((event["first_sequence"], event["last_sequence"]) for event in self.read_events("saved"))
-
-    def count_contiguous_saved_packets(self):
-        end = 0
-        for first, last in self.list_saved_ranges():
-            end = max(end, last + 1) if first <= end else end
-        return end
-
 
 class Cluster:
     """Hosts are named ROLE-REGION[SUFFIX], and the venue is in region `a`. `node_options` maps a prefix of node names
@@ -166,10 +157,10 @@ class Cluster:
                 lines.append(f"bulk_addresses = {json.dumps([f'{ip}:7001' for ip in ips])}")
         self.config_path.write_text("\n".join(lines) + "\n")
 
-    def reload_nodes(self, node_options, names=None):
+    def reload_nodes(self, node_options):
         self.node_options.update(node_options)
         self.write_config()
-        for name in names or self.node_names:
+        for name in self.node_names:
             self.processes[name].popen.send_signal(signal.SIGHUP)
 
     def run_feedrelay(self, *arguments, check=True):

@@ -18,21 +18,21 @@ TIMEOUT_S = 120
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 BUGS = {
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
+    "open_deletion_misses_later_copy": "a deletion has no digests of an end that lies in the future",
+    "lead_of_earlier_copy_is_lost": "a standby that has not found its input in the feed never saves it",
+    "replay_with_future_end_is_complete_early": "a feed without a running publisher counts as ended",
     "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
     "newcomers_overload_backbone": "admission counts only the edges' uplinks",
     "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
     "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
     "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
     "head_of_queue_loses_its_position": "a request that an edge denies gets a new arrival time",
-    "joined_edge_reverts_to_stale_configuration": "the gateways' configurations have no order",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
     "outage_after_window_end_is_billed": "only an edge tells a subscriber that its window has ended",
-    "suspended_client_retries_without_other_region": "a refusal is final only after another region has confirmed it",
-    "later_amend_is_taken_for_a_repetition": "the record of an unconfirmed amendment outlives it",
 }
 
 
