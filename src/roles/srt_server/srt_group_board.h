@@ -20,7 +20,8 @@ struct SrtGroupAnchor {
   Sequence first_sequence = 0;
   uint32_t first_srt_sequence = 0;
   Duration time_offset{};
-  // The network's delay at which `time_offset` holds. A change of it shifts the timestamps. SrtMemberState encodes it.
+  // The network's delay less the member's latency, at which `time_offset` holds. A caller adds each member's own
+  // latency to its timestamps, so a change of either shifts them. SrtMemberState encodes it.
   std::optional<Duration> delay;
 
   uint32_t get_srt_sequence(Sequence sequence) const {

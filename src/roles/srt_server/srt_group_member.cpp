@@ -59,7 +59,7 @@ void SrtGroupMember::attach_sender(SrtSender& sender) {
 
 void SrtGroupMember::add_packet(const PacketHeader& header, Instant due_time, SrtPayload payload, Duration delay) {
   FEEDRELAY_CHECK(sender_ != nullptr);
-  held_packets_.push_back({header, due_time, std::move(payload), delay});
+  held_packets_.push_back({header, due_time, std::move(payload), delay - options_.latency});
 }
 
 void SrtGroupMember::exchange_states(Instant now) {

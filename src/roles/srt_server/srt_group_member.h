@@ -52,7 +52,7 @@ class SrtGroupMember {
     PacketHeader header;
     Instant due_time;
     SrtPayload payload;
-    Duration delay{};
+    Duration delay{};  // As in SrtGroupAnchor.
   };
 
   void exchange_states(Instant now);

@@ -19,11 +19,12 @@ const SocketAddress kCallerAddress = make_test_address(9);
 class EdgeWithMember final : public Node {
  public:
   EdgeWithMember(Instant now, TestNetwork::Host& host, const SocketAddress& other_edge, uint64_t member_id,
-                 uint8_t secret)
+                 uint8_t secret, Duration latency)
       : host_(host),
+        latency_(latency),
         request_{{host.addresses[0], kCallerAddress},
                  {.initial_sequence = kInitialSequence, .flow_window = kFlowWindow, .group = SrtGroup{7}}},
-        member(now, request_, {"feed", {secret}, {other_edge}, kLatency, member_id}, board_, host) {}
+        member(now, request_, {"feed", {secret}, {other_edge}, latency, member_id}, board_, host) {}
 
   void receive(Instant now, const Route& /*route*/, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams) board_.receive_state(now, SrtPacket::parse(datagram).value().body);
@@ -31,7 +32,7 @@ class EdgeWithMember final : public Node {
   Instant poll(Instant now) override {
     const Instant deadline = member.poll(now);
     if (!sender_ && member.is_ready()) {
-      SrtConnectionTerms terms = request_.create_terms(kLatency, member.get_time_origin(), std::nullopt);
+      SrtConnectionTerms terms = request_.create_terms(latency_, member.get_time_origin(), std::nullopt);
       terms.round_trip = 0ms;
       member.attach_sender(sender_.emplace(now, terms, host_));
       return now;
@@ -50,6 +51,7 @@ class EdgeWithMember final : public Node {
 
  private:
   TestNetwork::Host& host_;
+  const Duration latency_;
   SrtRequest request_;
   SrtGroupBoard board_;
   std::optional<SrtSender> sender_;
@@ -62,9 +64,9 @@ class SrtGroupTest : public testing::Test {
  protected:
   SrtGroupTest() { network_.one_way_delay = 1ms; }
 
-  EdgeWithMember& start_edge(size_t index, uint8_t secret = 1) {
+  EdgeWithMember& start_edge(size_t index, uint8_t secret = 1, Duration latency = kLatency) {
     hosts_[index]->node = &edges_[index].emplace(network_.get_time(), *hosts_[index], hosts_[1 - index]->addresses[0],
-                                                 random_.draw_bits(), secret);
+                                                 random_.draw_bits(), secret, latency);
     edges_[index]->clock_error = random_.draw_duration(0ms, 3ms);
     return *edges_[index];
   }
@@ -191,6 +193,29 @@ TEST_F(SrtGroupTest, TimestampsFollowAChangeOfTheDelayAlsoAtALaterMember) {
   }
   const uint32_t expected = *timestamps[0].begin() + 1000 * (first_number + 2000 + 500);
   EXPECT_EQ(timestamps[first_number], std::set{expected});
+}
+
+// A caller outputs a packet at its timestamp plus the latency of the member that has delivered it.
+TEST_F(SrtGroupTest, AMemberWithAnotherLatencyGivesAPayloadTheSameOutputTime) {
+  constexpr uint32_t kLatencyDifferenceUs = 200'000;
+  start_both_edges();
+  publish_packets(400);
+  start_edge(1, 1, kLatency - kLatencyDifferenceUs * 1us);
+  network_.run_for(2s);
+  edges_[1]->has_feed = true;
+  for (const uint64_t epoch : {1, 2}) {
+    header_.epoch = EpochId{epoch};
+    publish_packets(400);
+    network_.run_for(1s);
+    std::array<std::set<uint32_t>, 2> timestamps;
+    for (const SentDatagram& datagram : network_.history) {
+      const SrtPacket packet = SrtPacket::parse(datagram.bytes).value();
+      if (packet.type_word <= kSrtSequenceMask && load_integer<uint32_t>(packet.body.data()) == payload_count_ - 1)
+        timestamps[datagram.source == hosts_[0]->addresses[0] ? 0 : 1].insert(packet.timestamp);
+    }
+    ASSERT_EQ(timestamps[0].size(), 1U);
+    EXPECT_EQ(timestamps[1], std::set{*timestamps[0].begin() + kLatencyDifferenceUs});
+  }
 }
 
 TEST_F(SrtGroupTest, NumbersContinueAcrossEpochsAndAReturnToAnEarlierOne) {
