@@ -34,6 +34,17 @@ srt_address = "{host}:7603"
 OVERRIDE = '\n[[route_overrides]]\nfrom = "{}"\nto = "gateway-west"\naddresses = {}\n'
 
 
+class HandshakeCutLink(ImpairedLink):
+    """Drops all datagrams for 2 s from the first conclusion on, which is within the call's timeout of 3 s."""
+
+    cut_end_time = None
+
+    def is_forwarded(self, datagram):
+        if self.cut_end_time is None and datagram[:4] == b"\x80\0\0\0" and datagram[36:40] == b"\xff" * 4:
+            self.cut_end_time = time.monotonic() + 2
+        return self.cut_end_time is None or time.monotonic() > self.cut_end_time
+
+
 def append_config(network, text):
     with open(network.config_path, "a") as config:
         config.write(text)
@@ -81,6 +92,41 @@ def test_a_listener_is_connected_only_once_it_is_admitted(network, options):
         assert listener.poll() is None
         totals = wait_until(lambda: read_client_totals(network, "holder"), "the listener has a record")
     assert totals["subscriptions"] == 1
+
+
+def test_a_listener_that_answers_late_loses_no_packet_of_its_subscription(network):
+    enable_srt(network)
+    port = find_free_port()
+    with HandshakeCutLink(("127.0.0.1", port)) as link, UdpRecorder() as received:
+        add_output(network, link.address)
+        grant_urls(network, "holder", "--max-subscriptions", "1")
+        network.start_nodes()
+        with UdpPlayer([index.to_bytes(4, "big") * 50 for index in range(6000)], 60, start_publisher(network)):
+            time.sleep(2)  # The feed then has packets for the subscription's first slots.
+            start_listener(network, received, port)
+            wait_until(lambda: len(received.datagrams) > 100, "the listener has packets")
+            totals = wait_until(
+                lambda: (totals := read_client_totals(network, "holder")) and totals["released_packets"] and totals,
+                "the record has packets",
+            )
+    assert (totals["subscriptions"], totals["gap_packets"]) == (1, 0)
+
+
+def test_a_listener_with_a_high_latency_needs_no_second_admission(network):
+    enable_srt(network)
+    port = find_free_port()
+    with HandshakeCutLink(("127.0.0.1", port)) as link, UdpRecorder() as received:
+        add_output(network, link.address)
+        grant_urls(network, "holder")
+        network.start_nodes()
+        listener = start_listener(network, received, port, "&latency=1500")
+        wait_until(lambda: link.cut_end_time, "the call is admitted")
+        network.stop_process("gateway-west", signal.SIGKILL)
+        time.sleep(5)  # The cut, and the 2.5 s after which a request for admission has failed.
+        network.start_nodes("gateway-west")
+        with play_feed(network):
+            wait_until(lambda: received.datagrams or listener.poll() is not None, "the listener has packets")
+        assert listener.poll() is None
 
 
 def test_receivers_leave_an_edge_without_gateways_only_if_the_other_edge_has_one(network):

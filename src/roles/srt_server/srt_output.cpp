@@ -84,7 +84,6 @@ std::optional<SrtConnectionTerms> SrtOutput::take_terms() {
   if (!terms) return terms;
   caller_.reset();
   logged_rejection_.reset();
-  last_latency_ = terms->latency;
   set_stage(Stage::kConfirmed);
   return terms;
 }

@@ -57,8 +57,6 @@ class SrtOutput {
   // The socket ID of a call that has ended since the last use of this function, or 0.
   uint32_t take_ended_socket_id() { return std::exchange(ended_socket_id_, 0); }
 
-  // That of the last connection, if it exceeded the plan's.
-  Duration get_expected_latency() const { return std::max(plan_ ? plan_->min_latency : 0s, last_latency_); }
   const OutputConfig& get_config() const { return config_; }
   const std::optional<SrtOutputPlan>& get_plan() const { return plan_; }
   // Of the current call or connection, or 0.
@@ -85,7 +83,6 @@ class SrtOutput {
   std::vector<SocketAddress> partners_;
   std::vector<SocketAddress> other_candidates_;
   Instant candidate_time_ = kNever;  // When any edge was last known to be responsible.
-  Duration last_latency_{};
   Block key_{};
   SrtMemberState state_;  // kAccepted during a call, and kConfirmed during a connection.
   std::optional<SrtCaller> caller_;

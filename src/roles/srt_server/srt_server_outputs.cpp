@@ -123,7 +123,7 @@ bool SrtServer::advance_call(Instant now, SrtOutput& output) {
                       .feed = config.feed,
                       .receiver_id = output.get_receiver_id(),
                       .authentication = output.get_plan().value().authentication,
-                      .latency = output.get_expected_latency(),
+                      .latency = output.get_plan().value().min_latency,
                       .delay = config_->delay,
                       .is_outgoing = true});
     return true;

@@ -32,7 +32,7 @@ Environment create_subscriber_environment(Instant now, const Environment& edge, 
                                           const SrtSessionOptions& options) {
   return {.network = &network,
           .credentials = options.authentication.grant->credentials,
-          .seed = mix_bits(mix_bits(edge.seed + options.socket_id) + static_cast<uint64_t>(options.latency.count())),
+          .seed = mix_bits(edge.seed + options.socket_id),
           .start_time = now,
           .start_wall_time = edge.get_wall_time(now),
           .read_host_clock = edge.read_host_clock};
@@ -42,16 +42,20 @@ Duration choose_release_lead(const SrtSessionOptions& options) {
   return std::min(options.latency + kOneWayDelayAllowance, options.delay);
 }
 
-SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
+EarlyRelease choose_early_release(const SrtSessionOptions& options) {
   const Duration lead = choose_release_lead(options);
   // Whatever the latency, the network keeps most of the delay for its own repairs.
-  const Duration hole_lead = std::min(lead, options.delay / 2) / 3;
+  return {lead, std::min(lead, options.delay / 2) / 3};
+}
+
+SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {
   return {
       .feed = options.feed,
       .release_granularity = get_srt_send_interval(options.latency),
       .pinned_edge =
           PinnedEdge{{edge.credentials.get_identity().name, {kEdgeRoute.remote}}, options.receiver_id, options.ticket},
-      .early_release = EarlyRelease{lead, hole_lead}};
+      .early_release = choose_early_release(options),
+      .defers_delivery = options.is_outgoing};
 }
 
 }  // namespace
@@ -66,34 +70,19 @@ Duration choose_min_srt_latency(Duration delay, DataRate bitrate, const SrtReque
 SrtSession::SrtSession(Instant now, SrtSessionOptions options, const Environment& edge, LocalQueue& edge_queue,
                        Network& network)
     : options_(std::move(options)),
-      edge_(edge),
+      release_lead_(choose_release_lead(options_)),
       network_(network),
       local_network_(options_.socket_id, edge_queue),
-      verdict_deadline_(now + kVerdictTimeout) {
-  start_subscriber(now);
-}
-
-void SrtSession::start_subscriber(Instant now) {
-  release_lead_ = choose_release_lead(options_);
-  SubscriberListener& listener = *this;
-  subscriber_ = std::make_unique<Subscriber>(create_subscriber_environment(now, edge_, local_network_, options_),
-                                             create_subscriber_options(edge_, options_), listener);
-  deadline_ = subscriber_deadline_ = kLongAgo;
-}
+      subscriber_(create_subscriber_environment(now, edge, local_network_, options_),
+                  create_subscriber_options(edge, options_), *this),
+      verdict_deadline_(now + kVerdictTimeout) {}
 
 void SrtSession::connect_listener(Instant now, SrtConnectionTerms terms) {
-  // The lead has to cover the listener's latency. The second subscriber inherits the first one's admission.
-  if (terms.latency > options_.latency) {
-    subscriber_->close();
-    subscriber_->poll(now);
-    pending_payloads_.clear();
-    options_.latency = terms.latency;
-    start_subscriber(now);
-  }
+  options_.latency = terms.latency;
+  release_lead_ = choose_release_lead(options_);
   sender_.emplace(now, std::move(terms), network_);
-  for (auto& [slot, payload] : std::exchange(pending_payloads_, {}))
-    sender_->add_payload(now, slot, std::move(payload));
-  update_deadline();
+  subscriber_.start_delivery(now, get_srt_send_interval(options_.latency), choose_early_release(options_));
+  deadline_ = subscriber_deadline_ = now;
 }
 
 void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket& packet) {
@@ -103,7 +92,7 @@ void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket
 }
 
 void SrtSession::receive_from_edge(Instant now, std::span<const Datagram> datagrams) {
-  subscriber_->receive(now, kEdgeRoute, datagrams);
+  subscriber_.receive(now, kEdgeRoute, datagrams);
   deadline_ = subscriber_deadline_ = now;
 }
 
@@ -115,7 +104,7 @@ void SrtSession::repeat_acceptance(Instant now) {
 }
 
 void SrtSession::poll(Instant now) {
-  if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_->poll(now);
+  if (now >= subscriber_deadline_) subscriber_deadline_ = subscriber_.poll(now);
   if (!close_reason_.empty())
     return close(now, close_reason_, close_reason_ == kEdgeUnreachableReason ? kEdgeUnreachableReason : "");
   if (SrtGroupMember* member = options_.group_member.get()) {
@@ -163,8 +152,8 @@ void SrtSession::close(Instant now, const std::string& reason, std::string_view 
   } else if (!options_.is_outgoing) {
     options_.request.send_rejection(network_, to_rejection(reason));
   }
-  subscriber_->close();
-  subscriber_->poll(now);
+  subscriber_.close();
+  subscriber_.poll(now);
 }
 
 void SrtSession::on_verdict(Instant now, const Verdict& verdict) {
@@ -193,7 +182,7 @@ void SrtSession::accept_caller(Instant now) {
 void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packet* const> packets,
                             const MediaKey& key) {
   // With a very short delay, a member may still be choosing its group.
-  if (!sender_ && !options_.is_outgoing) accept_caller(now);
+  if (!sender_) accept_caller(now);
   const Instant first_slot = deadline - kMaxReleaseLateness;
   const WallTime first_timestamp = packets.front()->get_header().timestamp;
   for (const Packet* packet : packets) {
@@ -201,11 +190,9 @@ void SrtSession::on_release(Instant now, Instant deadline, std::span<const Packe
     SrtPayload payload = options_.plaintexts->get_payload(*packet, key);
     if (options_.group_member) {
       options_.group_member->add_packet(packet->get_header(), slot, std::move(payload),
-                                        subscriber_->get_feed().get_parameters().delay);
-    } else if (sender_) {
-      sender_->add_payload(now, slot, std::move(payload));
+                                        subscriber_.get_feed().get_parameters().delay);
     } else {
-      pending_payloads_.emplace_back(slot, std::move(payload));
+      sender_->add_payload(now, slot, std::move(payload));
     }
     last_slot_ = slot;
   }

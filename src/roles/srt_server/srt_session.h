@@ -25,7 +25,7 @@ struct SrtSessionOptions {
   std::shared_ptr<PlaintextCache> plaintexts;
   std::optional<ResumptionTicket> ticket;        // Of the edge, for the holder.
   std::unique_ptr<SrtGroupMember> group_member;  // Null unless the request has a group.
-  // The edge calls. `request` then has only the address and this end's socket ID, and `latency` is an expectation.
+  // The edge calls. `request` then has only the address and this end's socket ID, and connect_listener sets `latency`.
   bool is_outgoing = false;
 };
 
@@ -72,22 +72,18 @@ class SrtSession final : private SubscriberListener {
   OutputLosses get_output_losses() const override;
   std::optional<Duration> get_release_lead() const override { return release_lead_; }
   uint32_t get_host_id() const override { return options_.receiver_id; }
-  bool has_receiver() const override { return sender_ || !options_.is_outgoing; }
   std::vector<OutputFault> take_output_faults() override;
   std::optional<OutputEnd> finish_output(Instant now) override;
   std::string_view find_disconnect_reason(SrtCloseReason reason) const;
-  void start_subscriber(Instant now);
   void accept_caller(Instant now);
   void update_deadline();
 
   SrtSessionOptions options_;
-  const Environment& edge_;
   Duration release_lead_{};
   Network& network_;
   LocalNetwork local_network_;
   std::optional<SrtSender> sender_;
-  std::unique_ptr<Subscriber> subscriber_;
-  std::vector<std::pair<Instant, SrtPayload>> pending_payloads_;  // With their slots, until the listener accepts.
+  Subscriber subscriber_;
   Instant last_slot_ = kLongAgo;
   Instant verdict_deadline_;
   Instant subscriber_deadline_ = kLongAgo;

@@ -93,7 +93,6 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   if (release_time_ == kLongAgo) detect_first_packet(now);
   update_state(now);
   poll_time_ = now;
-  if (!listener_.has_receiver()) return std::nullopt;
   if (now - report_time_ < (has_news_ ? kMinReportInterval : kDeliveryReportInterval)) return std::nullopt;
   report_time_ = now;
   has_news_ = false;
@@ -172,7 +171,7 @@ bool DeliveryReporter::has_overdue_spans() const {
 }
 
 std::optional<Buffer> DeliveryReporter::finish() {
-  if (acceptance_time_ == kNever || !listener_.has_receiver()) return std::nullopt;
+  if (acceptance_time_ == kNever) return std::nullopt;
   complete_last_span();
   // The newest spans are the ones that have not been sent yet.
   closed_.erase(closed_.begin(), closed_.end() - count_fitting_spans(closed_.rbegin(), closed_.rend()));

@@ -41,8 +41,6 @@ class OutputListener : public SuspensionListener {
   virtual OutputLosses get_output_losses() const { return {}; }
   // EarlyRelease::lead, if the subscriber runs inside an edge. Its host and its link are then the network's.
   virtual std::optional<Duration> get_release_lead() const { return std::nullopt; }
-  // Nothing is reported while this is false, so a call that its receiver rejects leaves no record.
-  virtual bool has_receiver() const { return true; }
   virtual std::vector<OutputFault> take_output_faults() { return {}; }
   // The final report follows.
   virtual std::optional<OutputEnd> finish_output(Instant /*now*/) { return std::nullopt; }

@@ -76,8 +76,8 @@ class Subscriber::State final : public SubscriberHost {
         feed_(options.feed, kDefaultParameters),
         reporter_(feed_, mix_bits(environment.seed), listener),
         suspension_(reporter_),
-        release_buffer_(feed_, suspension_, kReleaseLead, options.release_granularity, options.early_release,
-                        options.aligns_releases),
+        release_buffer_(std::in_place, feed_, suspension_, kReleaseLead, options.release_granularity,
+                        options.early_release, options.aligns_releases),
         scheduler_(feed_, {.has_common_last_mile = true}),
         endpoint_(std::in_place, environment),
         options_(options),
@@ -123,7 +123,7 @@ class Subscriber::State final : public SubscriberHost {
     // A feed that is still joining loses nothing by a stall, and its handshakes run at a lower priority than releases.
     if (site_ && suspension_.is_delivering()) site_->add_lateness(now, now - std::max(deadline_, poll_time_));
     poll_time_ = now;
-    Instant release_deadline = is_refused_ ? kNever : release_buffer_.poll(now);
+    Instant release_deadline = is_refused_ ? kNever : release_buffer_->poll(now);
     // Waking up for packets that are discarded would take CPU time from the site's other feeds.
     if (get_site_service() == SiteBudget::Service::kNone && suspension_.is_stopped()) release_deadline = kNever;
     if (now >= endpoint_deadline_) endpoint_deadline_ = endpoint_->poll(now);
@@ -136,7 +136,17 @@ class Subscriber::State final : public SubscriberHost {
 
   const Feed& get_feed() const { return feed_; }
   Instant get_review_time() const { return review_time_; }
-  void prefetch_packets() const { release_buffer_.prefetch_packets(); }
+  void prefetch_packets() const { release_buffer_->prefetch_packets(); }
+
+  void start_delivery(Instant now, Duration release_granularity, EarlyRelease early_release) {
+    FEEDRELAY_CHECK(options_.defers_delivery);
+    options_.defers_delivery = false;
+    options_.release_granularity = release_granularity;
+    options_.early_release = early_release;
+    release_buffer_.emplace(feed_, suspension_, kReleaseLead, release_granularity, early_release,
+                            options_.aligns_releases);
+    review_time_ = now;
+  }
 
   void set_rank(size_t rank) {
     options_.rank = rank;
@@ -611,7 +621,7 @@ class Subscriber::State final : public SubscriberHost {
       if (Peer* peer = find_peer(id))
         candidates_.push_back({.source = &*peer->link, .group = static_cast<uint64_t>(id)});
     }
-    if (!acceptance_time_ && candidates_.empty()) return;
+    if (!acceptance_time_ && (candidates_.empty() || options_.defers_delivery)) return;
     remove_left_edge(now);
     keep_source_in_shortage(now);
 
@@ -643,7 +653,7 @@ class Subscriber::State final : public SubscriberHost {
   DeliveryReporter reporter_;
   ReportResender resender_;
   Suspension suspension_;
-  ReleaseBuffer release_buffer_;
+  std::optional<ReleaseBuffer> release_buffer_;  // Never empty.
   RangeScheduler scheduler_;
   DemandMeter demand_meter_;
   std::optional<SiteBudget::Member> site_;
@@ -683,6 +693,9 @@ Subscriber::Subscriber(const Environment& environment, SubscriberOptions options
 Subscriber::~Subscriber() = default;
 
 std::optional<UnsentReport> Subscriber::create_interim_report() const { return state_->create_interim_report(); }
+void Subscriber::start_delivery(Instant now, Duration release_granularity, EarlyRelease early_release) {
+  state_->start_delivery(now, release_granularity, early_release);
+}
 void Subscriber::set_rank(size_t rank) { state_->set_rank(rank); }
 const Feed& Subscriber::get_feed() const { return state_->get_feed(); }
 void Subscriber::close() { state_->close(); }

@@ -46,6 +46,8 @@ struct SubscriberOptions {
   std::optional<EarlyRelease> early_release;
   // Releases only at multiples of `release_granularity`, so that the subscribers of one thread share their wake-ups.
   bool aligns_releases = false;
+  // Holds its admission, but requests, releases and reports nothing until Subscriber::start_delivery.
+  bool defers_delivery = false;
 };
 
 // Callbacks run inside receive and poll. They must not destroy the subscriber.
@@ -61,6 +63,8 @@ class Subscriber final : public Node {
   // Connects again with `credentials`, which must name the same holder. This is a failover: the subscription keeps its
   // admission, its releases and its delivery records.
   void replace_credentials(Instant now, Credentials credentials);
+  // Ends SubscriberOptions::defers_delivery, and replaces `release_granularity` and `early_release`.
+  void start_delivery(Instant now, Duration release_granularity, EarlyRelease early_release);
   // Replaces SubscriberOptions::rank.
   void set_rank(size_t rank);
   // Holds the packets that are released next.
