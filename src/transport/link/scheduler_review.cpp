@@ -67,9 +67,11 @@ void Scheduler::review_outputs(Instant now) {
   // A link is listed once per feed.
   std::ranges::sort(live_links, {}, &LinkSender::id_);
   live_links.erase(std::unique(live_links.begin(), live_links.end()), live_links.end());
-  // A burst blocks links briefly, and one route may have a shaping class of its own.
+  // A burst blocks links briefly, and one route may have a shaping class of its own. A limit outlasts its cause, so
+  // refusals set none until they have lasted for the links' slack, which covers shorter ones.
   const auto is_blocked = [&](const LinkSender* link) {
-    return now - link->blocked_time_ < kReviewInterval * 2 && link->blocked_since_ < now - kReviewInterval * 3;
+    const Duration min_duration = std::max<Duration>(kReviewInterval * 3, is_uplink_measured_ ? 0s : link->load_.slack);
+    return now - link->blocked_time_ < kReviewInterval * 2 && link->blocked_since_ < now - min_duration;
   };
   uplink_sample_.is_kernel_limited = 2 * std::ranges::count_if(live_links, is_blocked) > std::ssize(live_links);
   review_slack(now, live_links, sample);

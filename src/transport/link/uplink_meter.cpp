@@ -25,6 +25,8 @@ constexpr int kMaxCutCount = 5;
 constexpr double kMinProbeLossRatio = 0.25;
 // The probes show a full uplink within this time.
 constexpr Duration kProbeTime = 2 * kWindow;
+// Repairs in flight and a keyframe account for less. Random loss that the repairs cover adds nothing to the lag.
+constexpr Duration kMaxRepairLag = 300ms;
 constexpr Duration kFailureMemory = 1min;
 constexpr int kMaxFailureCount = 4;
 constexpr Duration kMaxRecoveryTime = 3 * kWindow;
@@ -100,8 +102,14 @@ void UplinkMeter::update(Instant now, const std::vector<UplinkSample>& samples) 
     return start_relapse_test(now, measurement);
   const bool is_loss_at_all_sites = measurement.loss > kCongestionLoss && measurement.sites.is_loss_at_all_sites;
   all_site_loss_start_ = is_loss_at_all_sites ? std::min(all_site_loss_start_, now) : kNever;
+  const double delivered_fraction =
+      measurement.demand > DataRate{} ? measurement.get_delivery_rate() / measurement.demand : 1;
+  site_lag_ = measurement.loss > kCongestionLoss
+                  ? std::max<Duration>(site_lag_ + from_seconds(to_seconds(elapsed) * (1 - delivered_fraction)), 0s)
+                  : 0s;
+  const bool are_sites_falling_behind = all_site_loss_start_ <= now - kProbeTime && site_lag_ > kMaxRepairLag;
   const bool is_new_loss =
-      (passes_uplink || all_site_loss_start_ <= now - kProbeTime) && measurement.is_lasting &&
+      (passes_uplink || are_sites_falling_behind) && measurement.is_lasting &&
       measurement.common_loss > kCongestionLoss &&
       measurement.loss > kCongestionLoss + (now < foreign_loss_expiry_ ? foreign_loss_ * kForeignLossNoise : 0);
   // Loss is expected during an experiment, and above a confirmed rate, so less evidence suffices.

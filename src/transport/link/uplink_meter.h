@@ -104,6 +104,7 @@ class UplinkMeter {
   bool needs_probes_ = false;
   std::optional<double> probe_loss_;
   Instant all_site_loss_start_ = kNever;
+  Duration site_lag_{};  // The media that the sites have not received since their loss began.
   // In the current experiment.
   bool uses_reference_sites_ = false;
   int pass_count_ = 0;  // Recoveries of a reference site with a relapse.
