@@ -107,6 +107,16 @@ TEST_F(UplinkMeterTest, LossThatTheProbesAndOneSiteInTenDoNotShareLimitsNothing)
   EXPECT_FALSE(meter_.needs_probes());
 }
 
+// Repairs cover this loss, so an experiment's pauses can only cost packets.
+TEST_F(UplinkMeterTest, RandomLossThatTheProbesDoNotShareLimitsNothing) {
+  has_probes_ = is_loss_at_sites_ = true;
+  random_loss_ = 0.2;
+  run_for(10s);
+  EXPECT_TRUE(meter_.needs_probes());
+  EXPECT_FALSE(meter_.has_common_loss());
+  EXPECT_EQ(min_limit_, kUnlimitedRate);
+}
+
 TEST_F(UplinkMeterTest, RandomLossThatTheProbesShareConfirmsNothing) {
   has_probes_ = true;
   random_loss_ = 0.2;
