@@ -105,3 +105,16 @@ def test_the_capacity_of_a_stopped_edges_caller_does_not_go_to_the_queue(network
     time.sleep(2)
     assert connect_caller(network, backup_url)
     assert not read_events(live_feed.events_path, "accepted")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an edge without gateways takes a silent edge for a healthy one")
+def test_a_caller_outlasts_an_outage_of_the_gateways_while_the_other_edge_is_silent(network):
+    enable_srt(network)
+    network.start_nodes()
+    url, backup_url = grant_urls(network, "holder")
+    wait_until(lambda: connect_caller(network, url), "the decoder is accepted")
+    network.stop_process(get_edge(backup_url), signal.SIGKILL)
+    for name in ("gateway-east", "gateway-west"):
+        network.stop_process(name, signal.SIGKILL)
+    time.sleep(8)
+    assert "edge_isolated" not in network.read_log(get_edge(url))
