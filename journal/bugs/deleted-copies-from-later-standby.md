@@ -12,5 +12,4 @@ The warning about a standby also said `is not connected` of a connected one with
 
 **Test.** `DeletionOfLaterCopies.WithholdsWhatAStandbyRecordsAfterTheCommand`.
 
-**Cost.** What a standby records within 30 s of the deleted times is withheld until `--resume`. A deletion without a past `--to` still misses such copies:
-it has no digests of its end, so `--resume` would erase later payloads too.
+**Cost.** What a standby records within 30 s of the deleted times is withheld until `--resume`. A deletion without a past `--to` has [its own fix](open-deletion-misses-later-copy.md).

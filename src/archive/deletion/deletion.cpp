@@ -68,7 +68,7 @@ void DeletionClient::start_plan(Instant now) {
   add_unconfirmed_orders();
   // A selection of an epoch means only that epoch's packets, and the next run of a retention deletes the copies.
   const DeletionOrder& order = plan_->order;
-  const bool has_copies = order.hold && !order.hold->epoch && (order.from || order.to);
+  const bool has_copies = order.hold && !order.hold->epoch;
   const bool has_resumed_copies =
       plan_->resumed_order && plan_->resumed_order->hold && !plan_->resumed_order->hold->epoch;
   if (!has_copies && (!has_resumed_copies || (order.ranges.empty() && plan_->side_packets.empty())))
@@ -135,7 +135,9 @@ void DeletionClient::erase_copies(const CopySearch::Copies& copies) {
 void DeletionClient::resolve_side_packets() {
   for (const auto& [epoch, withheld] : plan_->side_packets) {
     const PacketDigests& packets = border_reader_->get_packets().at(epoch);
-    const RangeSet erased = withheld.get_intersection({locate_erased_times(*plan_, epoch, packets)});
+    RangeSet erased = withheld.get_intersection({locate_erased_times(*plan_, epoch, packets)});
+    if (const auto later = plan_->later_packets.find(epoch); later != plan_->later_packets.end())
+      erased.remove(later->second.get_intersection({{locate_erased_end(*plan_, epoch, packets), kEndOfSequences}}));
     for (const SequenceRange& range : erased.get_ranges()) {
       const auto first = packets.find(range.begin);
       const auto last = packets.find(range.end - 1);

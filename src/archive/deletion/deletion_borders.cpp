@@ -33,7 +33,7 @@ RangeSet select_end_packets(const RangeSet& packets, uint64_t count, bool is_sta
 // The ranges of an order are in the order in which their epochs started.
 bool has_border(const DeletionOrder& order, size_t range_index, bool is_start) {
   return is_start ? order.from && range_index < kMaxEpochsPerBorder
-                  : order.to && order.ranges.size() - range_index <= kMaxEpochsPerBorder;
+                  : order.ranges.size() - range_index <= kMaxEpochsPerBorder;
 }
 
 template <class Iterator>
@@ -108,6 +108,7 @@ BorderReader::BorderReader(const DeletionPlan& plan)
     if (const std::optional<WallTime> to = plan.resumed_order->to)
       scans_.push_back({epoch, packets, false, *to - kMaxCopyOffset});
   }
+  for (const auto& [epoch, packets] : plan.later_packets) scans_.push_back({epoch, packets, true, WallTime::max()});
   if (!plan.order.hold || plan.order.hold->epoch) return;
   for (size_t index = 0; index < plan.order.ranges.size(); ++index) {
     const auto& [epoch, range] = plan.order.ranges[index];
@@ -159,6 +160,19 @@ std::vector<ErasedBorders> select_borders(const DeletionOrder& order, const std:
       added.last_packets = take_distinct_packets(read->second.rbegin(), read->second.rend());
   }
   return borders;
+}
+
+Sequence locate_erased_end(const DeletionPlan& plan, EpochId epoch, const PacketDigests& packets) {
+  const Duration recorded_offset = find_recorded_offset(plan, epoch);
+  Sequence end = 0;
+  for (const ErasedBorders& borders : plan.resumed_order->hold->borders) {
+    if (borders.epoch == epoch || borders.last_packets.empty()) continue;
+    std::optional<Duration> offset = measure_offset(borders.last_packets, packets, recorded_offset);
+    if (!offset) offset = measure_offset(borders.first_packets, packets, recorded_offset);
+    if (offset)
+      end = std::max(end, find_first_at_time(packets, borders.last_packets.front().timestamp + *offset + 1ns));
+  }
+  return end;
 }
 
 SequenceRange locate_erased_times(const DeletionPlan& plan, EpochId epoch, const PacketDigests& packets) {

@@ -49,5 +49,7 @@ std::vector<ErasedBorders> select_borders(const DeletionOrder& order, const std:
 
 // The sequence numbers of `epoch` that lie within the times of `plan.resumed_order`, by the erased epochs' clocks.
 SequenceRange locate_erased_times(const DeletionPlan& plan, EpochId epoch, const PacketDigests& packets);
+// The position in `packets` after the copy of the resumed order's last erased packet. Zero if no border matches.
+Sequence locate_erased_end(const DeletionPlan& plan, EpochId epoch, const PacketDigests& packets);
 
 }  // namespace feedrelay

@@ -9,7 +9,13 @@ namespace {
 
 constexpr Duration kMaxClockError = 1min;
 
-using WithheldByEpoch = std::map<EpochId, WithheldPackets>;
+struct EpochHold {
+  RangeSet packets;
+  RangeSet side_packets;   // As in WithheldPackets.
+  RangeSet later_packets;  // As in DeletionPlan.
+};
+
+using WithheldByEpoch = std::map<EpochId, EpochHold>;
 
 void add_ranges(EpochId epoch, const RangeSet& packets, std::vector<EpochRange>& ranges) {
   for (const SequenceRange& range : packets.get_ranges()) ranges.push_back({epoch, range});
@@ -30,16 +36,23 @@ WithheldByEpoch find_withheld_packets(OrderId order_id, const ListReplies& repli
     if (std::ranges::count(reply.orders, order_id, &DeletionOrder::get_id) == 0) continue;
     for (const ListedStream& listed : reply.streams) {
       const EpochId epoch = listed.summary.stream.epoch;
-      const auto hold = std::ranges::find(listed.holds, order_id, &WithheldPackets::order_id);
-      served[epoch].add(listed.summary.held.get_difference(hold != listed.holds.end() ? hold->packets : RangeSet{}));
-      if (hold == listed.holds.end()) continue;
-      withheld[epoch].packets.add(hold->packets);
-      withheld[epoch].side_packets.add(hold->side_packets);
+      RangeSet served_packets = listed.summary.held;
+      bool is_first = true;
+      for (const WithheldPackets& hold : listed.holds) {
+        if (hold.order_id != order_id) continue;
+        served_packets.remove(hold.packets);
+        withheld[epoch].packets.add(hold.packets);
+        withheld[epoch].side_packets.add(hold.side_packets);
+        if (!is_first) withheld[epoch].later_packets.add(hold.packets);
+        is_first = false;
+      }
+      served[epoch].add(served_packets);
     }
   }
   for (auto& [epoch, hold] : withheld) {
     hold.packets.remove(served[epoch]);
     hold.side_packets = hold.side_packets.get_intersection(hold.packets);
+    hold.later_packets = hold.later_packets.get_intersection(hold.side_packets);
   }
   std::erase_if(withheld, [](const auto& entry) { return entry.second.packets.is_empty(); });
   return withheld;
@@ -77,7 +90,8 @@ class DeletionPlanner {
       const StreamKey stream{selection_.feed, id};
       if (selection_.epoch.value_or(id) != id || !is_resolvable(stream, withheld.packets)) continue;
       add_ranges(id, withheld.packets, resolved);
-      const RangeSet side_packets = locates_copies ? withheld.side_packets : RangeSet{};
+      const RangeSet side_packets = locates_copies ? withheld.side_packets : withheld.later_packets;
+      if (!withheld.later_packets.is_empty()) plan_.later_packets[id] = withheld.later_packets;
       if (!side_packets.is_empty()) plan_.side_packets[id] = side_packets;
       const auto recorded = std::ranges::find(listing_.epochs, id, &RecordedEpoch::epoch);
       if (recorded != listing_.epochs.end()) erase_packets(*recorded, withheld.packets.get_difference(side_packets));

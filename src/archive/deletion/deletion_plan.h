@@ -47,6 +47,8 @@ struct DeletionPlan {
   // Of kResume: the order whose hold is resolved, and the withheld packets that may be copies of its erased ones.
   std::optional<DeletionOrder> resumed_order;
   std::map<EpochId, RangeSet> side_packets;
+  // Those of them that a standby has stamped after the command. Only digests can prove that they are copies.
+  std::map<EpochId, RangeSet> later_packets;
 };
 
 // `credentials` verify the earlier orders in `replies`.

@@ -54,7 +54,7 @@ struct PacketDigest {
 struct ErasedBorders {
   EpochId epoch{};
   std::vector<PacketDigest> first_packets;  // Empty without `from`.
-  std::vector<PacketDigest> last_packets;   // Empty without `to`.
+  std::vector<PacketDigest> last_packets;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {

@@ -66,17 +66,24 @@ std::vector<DeletionHolds::Rule> DeletionHolds::find_rules(const StreamKey& stre
     HoldBounds bounds = get_hold_bounds(knowledge, hold.rule.order_id);
     const Rule side_rule = hold.get_side_rule(stream.epoch);
     WallTime end = std::min(std::max(hold.command_time, bounds.earlier_end), bounds.later_begin);
-    // A standby with a later copy stamps erased payloads after the command. Its recording never airs, and without an
-    // earlier `to` a resumption could not tell those payloads from later ones.
-    if (knowledge.marks && knowledge.marks->role == EpochRole::kStandby && hold.rule.to <= hold.command_time)
-      end += side_rule.to - hold.rule.to;
+    std::vector<Rule> candidates{hold.rule, side_rule};
+    const WallTime command_end = end;
+    // A standby with a later copy stamps erased payloads after the command. Its recording never airs.
+    if (knowledge.marks && knowledge.marks->role == EpochRole::kStandby) end += side_rule.to - hold.rule.to;
+    // Without an earlier `to`, the order's times do not tell those payloads from later ones.
+    if (end > command_end && hold.rule.to > hold.command_time) {
+      for (Rule& rule : candidates) rule.to = std::min(rule.to, command_end);
+      Rule& later_rule = candidates.emplace_back(side_rule);
+      later_rule.from = std::max(later_rule.from, command_end);
+      later_rule.is_after_command = true;
+    }
     if (!hold.applies_to(stream.epoch) || end <= knowledge.first_timestamp) continue;
     if (const auto releases = releases_.find(hold.rule.order_id); releases != releases_.end()) {
       if (releases->second.is_whole) continue;
       if (const auto packets = releases->second.packets.find(stream.epoch); packets != releases->second.packets.end())
         bounds.exempt_packets.add(packets->second);
     }
-    for (Rule rule : {hold.rule, side_rule}) {
+    for (Rule& rule : candidates) {
       rule.sequences = rule.is_for_side_range ? rule.sequences.get_difference({segment})
                                               : rule.sequences.get_intersection({segment});
       rule.sequences.remove(bounds.exempt_packets);
@@ -147,6 +154,7 @@ std::vector<WithheldPackets> DeletionHolds::list_withheld(const StreamKey& strea
     const RangeSet packets = state.matches.get_intersection(log_.get_index().get_stream(stream).get_held());
     if (packets.is_empty()) continue;
     if (withheld.empty() || withheld.back().order_id != state.rule.order_id) withheld.push_back({state.rule.order_id});
+    if (state.rule.is_after_command) withheld.push_back({state.rule.order_id});
     withheld.back().packets.add(packets);
     if (state.rule.is_for_side_range) withheld.back().side_packets = packets;
   }

@@ -29,7 +29,8 @@ class DeletionHolds {
   // `segment` may be copies of another epoch's, so each hold is wider for them.
   void check_stream(const StreamKey& stream, const StreamKnowledge& knowledge, SequenceRange segment);
 
-  // One element for each hold that withholds stored packets of `stream`.
+  // One element for each hold that withholds stored packets of `stream`, and a second one if a standby has stamped some
+  // after a command without an earlier `to`. A resumption that reads only the first one leaves those withheld.
   std::vector<WithheldPackets> list_withheld(const StreamKey& stream) const;
   // Those of all holds.
   RangeSet get_withheld(const StreamKey& stream) const;
@@ -51,6 +52,7 @@ class DeletionHolds {
   struct Rule {
     OrderId order_id{};
     bool is_for_side_range = false;
+    bool is_after_command = false;
     RangeSet sequences;
     WallTime from;
     WallTime to;

@@ -233,6 +233,50 @@ TEST(DeletionOfLaterCopies, WithholdsWhatAStandbyRecordsAfterTheCommand) {
   EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = standby.epoch}).format_runs(), "0-99 200-399");
 }
 
+struct OpenDeletion {
+  bool has_from = false;
+  bool has_future_to = false;
+};
+
+class OpenDeletionOfLaterCopies : public testing::TestWithParam<OpenDeletion> {};
+INSTANTIATE_TEST_SUITE_P(Selections, OpenDeletionOfLaterCopies,
+                         testing::Values(OpenDeletion{true, true}, OpenDeletion{true, false},
+                                         OpenDeletion{false, false}));
+
+// The command follows payload 199, and only the standby has the later payloads.
+TEST_P(OpenDeletionOfLaterCopies, ErasesOnlyTheCopiesOfErasedPackets) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111);
+  main.start();
+  cluster.run_for(1s);
+  std::vector<WallTime> times;
+  for (uint64_t index = 0; index < 200; ++index) {
+    main.publish({0, index});
+    times.push_back(main.get_time());
+    cluster.run_for(kPacketInterval);
+  }
+  main.stop();
+  Selection selection{.feed = kFeed};
+  if (GetParam().has_from) selection.from = times[100];
+  if (GetParam().has_future_to) selection.to = times[100] + 90s;
+  ASSERT_FALSE(cluster.delete_packets(selection).error);
+  cluster.run_for(times[0] + 12s - main.get_time());
+  standby.is_accepted = standby.has_live_path = false;
+  standby.start();
+  standby.get_record().role = EpochRole::kStandby;
+  for (uint64_t index = 0; index < 400; ++index) {
+    standby.publish({0, index});
+    cluster.run_for(kPacketInterval);
+  }
+  standby.stop();
+  EXPECT_EQ(count_withheld_packets(cluster), 400U);
+  EXPECT_TRUE(resume_deletions(cluster).open_problems.empty());
+  EXPECT_EQ(count_withheld_packets(cluster), 0U);
+  EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = standby.epoch}).format_runs(),
+            GetParam().has_from ? "0-99 200-399" : "200-399");
+}
+
 // The copies are 60,000 packets apart, which is more than a replay compares. The epochs' mean rates are far lower.
 TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
   constexpr uint64_t kBatchSize = 40;
