@@ -169,6 +169,10 @@ bool InputAligner::has_unmatched_input(const InputHistory& history, Instant save
   return dropout_detector_.has_unmatched_input(history, saved_time);
 }
 
+bool InputAligner::has_possible_lead(const InputHistory& history, Instant saved_time) const {
+  return !alignment_ && !is_other_stream_ && dropout_detector_.has_unmatched_input(history, saved_time);
+}
+
 // Saved input of an earlier copy is still needed for a takeover, until the active publisher would have aired it.
 Instant InputAligner::get_covered_time(Instant now, Instant saved_time) const {
   const Instant oldest_time = now - kInputComparisonWindow;

@@ -33,6 +33,9 @@ class InputAligner {
   bool detect_dropout(const InputHistory& history, Instant end_time, Instant saved_time);
   // As in DropoutDetector. False unless the input may be a copy.
   bool has_unmatched_input(const InputHistory& history, Instant saved_time) const;
+  // True if input after `saved_time` may be an earlier copy that the active publisher has not reached. No probe can
+  // rule that out.
+  bool has_possible_lead(const InputHistory& history, Instant saved_time) const;
 
   // For a request that is sent at `now`. Empty while the checkpoints align the input.
   std::optional<DigestList> list_probes(Instant now) const;
@@ -48,6 +51,8 @@ class InputAligner {
 
   // When the first content after the last pause was added.
   Instant get_resume_time() const { return resume_time_; }
+  // The arrival time of the last content.
+  Instant get_content_time() const { return content_time_; }
 
   // These hold the result of the last update_alignment or add_probe_result.
   bool has_same_stream() const { return alignment_.has_value(); }

@@ -263,9 +263,18 @@ void StandbyMonitor::review_dropouts(Instant now, const InputHistory& history, I
   if (!is_final && now < dropout_review_time_ + kAlignmentInterval) return;
   dropout_review_time_ = now;
   const Duration timeout = get_standby_timeout(delay);
+  // Without further input there is no takeover, which would record a lead.
+  const bool has_input_ended = is_final || now > aligner_.get_content_time() + kInputTimeout;
   if (aligner_.detect_dropout(history, is_final ? now : now - timeout, saved_time) ||
-      (is_final && aligner_.has_unmatched_input(history, saved_time)))
+      (is_final && aligner_.has_unmatched_input(history, saved_time)) ||
+      (has_input_ended && active_ && active_->is_finished() && has_input_begun_separately() &&
+       aligner_.has_possible_lead(history, saved_time)))
     recording_end_time_ = std::max(recording_end_time_, now + timeout);
+}
+
+bool StandbyMonitor::has_input_begun_separately() const {
+  return air_start_time_ != kNever &&
+         (active_->is_takeover || aligner_.get_resume_time() > air_start_time_ + kMinObservationTime);
 }
 
 Duration StandbyMonitor::get_dropout_review_lag(Instant now, const InputHistory& history, Duration delay) const {
@@ -284,7 +293,7 @@ InputRange StandbyMonitor::find_unaired_input(const Takeover& takeover, const In
   if (takeover.cut->is_seamless)
     return aligner_.detect_dropout(history, takeover.start_time, saved_time) ? unsaved : none;
   if (aligner_.is_other_stream() || air_start_time_ == kNever) return none;
-  if (active_->is_takeover || aligner_.get_resume_time() > air_start_time_ + kMinObservationTime) return unsaved;
+  if (has_input_begun_separately()) return unsaved;
   // Inputs that began together are most likely two encoders. A replay would return what is outside the feed's time.
   const auto begin = std::max(unsaved.begin, history.find_after(air_start_time_ + kMaxLagError));
   return {begin, std::max(begin, history.find_after(takeover.checkpoint.time - kMaxLagError))};

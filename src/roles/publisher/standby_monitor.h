@@ -85,6 +85,8 @@ class StandbyMonitor {
     Instant congestion_time = kLongAgo;
   };
 
+  // False if this input began together with the active publisher's.
+  bool has_input_begun_separately() const;
   // After the newest checkpoint.
   std::optional<InputHistory::Iterator> find_newest_position(const InputHistory& history) const;
   // True during and shortly after a pause of this input that began with the active publisher's silence, or that

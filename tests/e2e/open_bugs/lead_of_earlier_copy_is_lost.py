@@ -1,4 +1,4 @@
-"""The input that only a publisher with an earlier copy has received must be saved.
+"""The input that only a publisher with an earlier copy has received must be in the replay.
 
 The main publisher restarts, and so becomes a standby whose copy is 6 s earlier. The other one gets SIGTERM just as the
 earlier copy ends. With --control, it gets that signal 2 s later.

@@ -1,4 +1,6 @@
 // A standby whose copy of the stream is seconds earlier or later, before and after it has measured that.
+#include <gtest/gtest-spi.h>
+
 #include "tests/roles/venue_fixture.h"
 
 namespace feedrelay {
@@ -53,6 +55,17 @@ TEST_P(StandbyOffsetTest, AnEarlierCopyIsSavedIfTheActivePublisherNeverReachesIt
   encode_for(3s);
   const uint64_t first = (offset_ + 1s) / kPacketInterval;
   for (uint64_t number = first; number < 2 * first; ++number)
+    ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
+}
+
+TEST_P(StandbyOffsetTest, AnEarlierCopyThatHasEndedIsSavedIfTheActivePublisherFinishesBeforeIt) {
+  start_earlier_copy();
+  end_stream(offset_ + 4s);
+  encode_for(4s);
+  finish_publisher(main_);
+  encode_for(3s);
+  EXPECT_EQ(standby_.acceptance_count, 0);
+  for (auto number = (offset_ + 1s) / kPacketInterval; number < (offset_ + 4s) / kPacketInterval; ++number)
     ASSERT_TRUE(standby_.saved_payloads.contains(number)) << number;
 }
 
@@ -176,6 +189,32 @@ TEST_F(StandbyTest, AnotherEncoderIsNotRecordedOnceNoLeadCanExplainIt) {
   kill_publisher(main_);
   encode_for(3s);
   EXPECT_GE(*standby_.saved_payloads.begin(), 1'000'000 + 35s / kPacketInterval);
+}
+
+// A known issue: the takeover waits while the whole history is stamped, which takes no simulated time.
+TEST_F(StandbyTest, ATakeoverStampsAtMostTwoDelaysOfInputBeforeItsClaim) {
+  standby_.encoder.get_payload = [](uint64_t number) { return 1'000'000 + number; };
+  encode_for(28s);
+  kill_publisher(main_);
+  for (auto step = 3s / kPacketInterval; step > 0 && standby_.saved_payloads.empty(); --step)
+    encode_for(kPacketInterval);
+  ASSERT_FALSE(standby_.saved_payloads.empty());
+  const auto stamped_count = std::ssize(standby_.saved_payloads);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stamped_count, 2 * kDelay / kPacketInterval), "stamped_count");
+}
+
+// A known issue: a lead is saved only if the active publisher finishes or fails.
+TEST_F(StandbyTest, AnEarlierCopyIsSavedIfBothInputsEndBeforeTheyMatch) {
+  main_.encoder.latency_packets = 8s / kPacketInterval;
+  kill_publisher(standby_);
+  encode_for(9s);
+  start_publisher(standby_);
+  encode_for(3s);
+  main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t) { return std::optional<uint64_t>{}; };
+  encode_for(5s);
+  finish_publisher(standby_);
+  const bool is_lead_saved = standby_.saved_payloads.contains(10s / kPacketInterval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lead_saved), "is_lead_saved");
 }
 
 TEST_F(StandbyTest, AJoinIsEstimatedIfNoIngestHasAnchors) {
