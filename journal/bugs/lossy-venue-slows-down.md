@@ -10,7 +10,7 @@
 
 **What failed.** The same rule on the backbone, where it takes the rate from the other gateways that share a narrow path. Two of four seeds of `flapping-gateway-on-narrow-paths` failed with it, and one without.
 
-Letting fetches wait for a late live path when there is no backlog. Behind a policer at 0.8 times the feed, one seed lost 6,377 packets in place of 7,379. But the full-size `final-match` then saved later than 5 s. The rule is the likely cause, since a fetch that starts at 3 s has no time left if its archive fails; a reduced simulation did not reproduce it.
+Letting fetches wait for a late live path when there is no backlog. Behind a policer at 0.8 times the feed, one seed lost 6,377 packets in place of 7,379. But the full-size `final-match` then saved later than 5 s. The rule was removed as the suspected cause, which was wrong: the lag remained, and comes from [the spools' syncs](late-path-syncs-slow-saving.md). The rule can be tried again once that is fixed.
 
 **Cost.** Behind a policer below 1.25 times its feeds, a live link sends up to 2.2 times the policer's rate, in place of 1.3 (calculated).
 
