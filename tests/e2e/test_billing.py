@@ -112,7 +112,8 @@ def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):
     wait_for_view(network, lambda view: not has_output_outage(view), "the output works")
     network.stop_process("decoder")
     wait_for_view(network, has_output_outage, "the output is an outage")
-    assert "output 0 has no receiver" in read_health(network)
+    # The site's health is a periodic sample, so the gateway can show the outage first.
+    wait_until(lambda: "output 0 has no receiver" in read_health(network), "the site is unhealthy", timeout_s=1)
     wait_until(lambda: read_totals(network, "site")["gap_seconds_by_cause"]["output"] > 1, "the gap grows")
     gaps = json.loads(network.fetch_admin_page("gateway-west", "/report?client=site"))["gaps"]
     assert {gap["reason"] for gap in gaps if gap["cause"] == "output"} == {"no_receiver"}
