@@ -1,10 +1,10 @@
 # Syncs for a late live path slow saving on a busy host
 
-**Open, and a regression** of [the bound on a power loss](power-loss-after-kill.md). Found by full-size runs of `final-match`.
+**A regression** of [the bound on a power loss](power-loss-after-kill.md). Found by full-size runs of `final-match`.
 
 **Cause.** A spool syncs every 0.5 s while its live path is late. When a host is loaded, all 64 spools start to sync on the disk that the archives use too. That makes saving and the live paths later still. [save-lag.md](../save-lag.md) had found the same loop.
 
-Each group ran alternately on one 32-core machine. The patch's rule was selected by an environment variable in one build.
+Each group ran alternately on one 32-core machine. The rule of `a05c8c93`, which syncs only for a live path that has stopped, was selected by an environment variable in one build.
 
 | Code | Longest time until saved | Missed, of 199 million | Steal |
 |---|---|---|---|
@@ -12,10 +12,19 @@ Each group ran alternately on one 32-core machine. The patch's rule was selected
 | `ee1968cd` | 19.9, 14.9 and 23.1 s | 1,976,266, 0 and 0 | Up to 0.2% |
 | | | | |
 | `ee1968cd` | 32.2, 14.1 and 27.0 s | 15,126,648, 0 and 5,768,943 | 5.7, 0.1 and 1.0% |
-| With the patch's rule | 34.2, 3.9 and 2.5 s | 25,451,195, 8,259 and 0 | 5.5, 0.2 and 0.1% |
+| With the earlier rule | 34.2, 3.9 and 2.5 s | 25,451,195, 8,259 and 0 | 5.5, 0.2 and 0.1% |
 
 Three runs of `6e13a68d` with 1.6 to 5.9% of steal took 26 to 30 s, and missed 3.9 to 28.4 million. On a machine with 60% of idle time, both `a05c8c93` and `ee1968cd` saved within 1.6 s. No run lost a saved packet.
 
-**Unmerged fix.** [The patch](late-path-syncs-slow-saving.patch) syncs only for a live path that has stopped, as `a05c8c93` does. A power loss behind a late path then costs up to 3 s again, so `APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` has to become an expected failure. The patch as written has not been compiled or tested. A rule that keeps both would sync only when the network is late and the disk is not.
+**Invariant.** The reaction to lateness must not consume the resource that is short. The spool measured lateness at the archives. Their reports are
+up to 0.5 s old across an ocean even without a fault, and older when their disks are slow, so the syncs fed their own trigger.
 
-**Test.** Only `final-match` at full size on a loaded host shows it.
+**Fix.** A live path that still advances causes syncs only while the ingests lack input of 0.5 s too (`PublicationState::ingested_time`). An ingest's requests
+do not depend on any disk, and what it has received has left the publisher's host. A live path that has stopped is synced as before.
+
+**Rejected.** A bound on the share of time in syncs. A longer interval still writes every byte, and 64 spools with a twentieth each take as much of a disk as three archives.
+
+**Cost.** If a power loss takes the publisher and its ingests together while the backbone is late, it costs that lateness, up to 3 s, as in 0.3.0.
+
+**Tests.** `SpoolFilesTest.LateArchivesCauseSyncsOnlyIfTheIngestsAreLateToo` and `PairedLinkTest.TheIngestedTimeFollowsTheIngestsAndNotTheGateways`.
+`APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` still passes.

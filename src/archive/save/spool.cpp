@@ -413,14 +413,17 @@ bool Spool::needs_sync(Instant now) const {
   return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
 }
 
-// Empty unless an old packet has no copy at an archive. A late live path may be due to a busy disk, so its syncs are
-// only as frequent as the same bound on the loss requires.
+// Empty unless an old packet has no copy at an archive. Archives are late if their disks or hosts are busy, and syncs
+// would then make them later. So a live path that still advances needs syncs only for input that has not left this
+// host, and only as often as the same bound on the loss requires.
 std::optional<Duration> Spool::find_only_copy_sync_interval(Instant now) const {
   if (tentative_.get_start_time() < now - kLiveStallTimeout) return kOnlyCopySyncInterval;
   if (!current_epoch_) return {};
   const RangeSet undelivered = select_unsaved(*current_epoch_, {{live_end_, kEndOfSequences}});
   if (undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty()) return {};
-  return now - live_progress_time_ < kLiveStallTimeout ? kLiveStallTimeout : kOnlyCopySyncInterval;
+  if (now - live_progress_time_ >= kLiveStallTimeout) return kOnlyCopySyncInterval;
+  if (publication_ != nullptr && now - publication_->ingested_time < kLiveStallTimeout) return {};
+  return kLiveStallTimeout;
 }
 
 // Returns when to call it again.

@@ -122,5 +122,30 @@ TEST(SpoolFiles, APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds) {
   }
 }
 
+TEST_F(SpoolFilesTest, LateArchivesCauseSyncsOnlyIfTheIngestsAreLateToo) {
+  constexpr Duration kInterval = 10ms;
+  constexpr size_t kLateCount = 1200ms / kInterval;
+  start_publisher();
+  publisher_.has_live_path = false;
+  std::vector<PacketHeader> headers;
+  const auto count_syncs = [&](Duration ingest_lag) {
+    const uint64_t initial_count = publisher_.spool->get_sync_count();
+    for (Duration time{}; time < 3s; time += kInterval) {
+      headers.push_back({publisher_.epoch, headers.size(), publisher_.get_time()});
+      publisher_.publish({0, next_index_++});
+      publisher_.get_publication().ingested_time = cluster_.network.get_time() - ingest_lag;
+      if (headers.size() > kLateCount) {
+        const PacketHeader& header = headers[headers.size() - 1 - kLateCount];
+        publisher_.send_live(header, {0, header.sequence});
+      }
+      cluster_.run_for(kInterval);
+    }
+    return publisher_.spool->get_sync_count() - initial_count;
+  };
+  count_syncs(100ms);  // No archive has a live path at first.
+  EXPECT_EQ(count_syncs(100ms), 0);
+  EXPECT_GE(count_syncs(1200ms), 5);
+}
+
 }  // namespace
 }  // namespace feedrelay
