@@ -121,7 +121,7 @@ class SegmentLog {
   LogIndex index_;
   std::set<StreamKey> changed_streams_;
   LogMonitor monitor_;
-  VerifiedPackets verified_;
+  VerifiedPacketRanges verified_;
   std::shared_ptr<SegmentWriter> writer_;  // Used only inside jobs.
   std::optional<Error> open_error_;
   bool has_unknown_format_ = false;

@@ -9,13 +9,13 @@ constexpr Duration kPeriodLength = 500ms;
 
 }  // namespace
 
-void VerifiedPackets::add_range(Instant now, const StreamKey& stream, SequenceRange range) {
+void VerifiedPacketRanges::add_range(Instant now, const StreamKey& stream, SequenceRange range) {
   while (!periods_.empty() && now - periods_.front().start_time >= kLifetime) periods_.pop_front();
   if (periods_.empty() || now - periods_.back().start_time >= kPeriodLength) periods_.push_back({now});
   periods_.back().ranges[stream].add(range);
 }
 
-RangeSet VerifiedPackets::get_ranges(Instant now, const StreamKey& stream) const {
+RangeSet VerifiedPacketRanges::get_ranges(Instant now, const StreamKey& stream) const {
   RangeSet ranges;
   for (const Period& period : periods_) {
     const auto found = period.ranges.find(stream);

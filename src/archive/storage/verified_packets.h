@@ -8,7 +8,7 @@
 
 namespace feedrelay {
 
-class VerifiedPackets {
+class VerifiedPacketRanges {
  public:
   void add_range(Instant now, const StreamKey& stream, SequenceRange range);
   RangeSet get_ranges(Instant now, const StreamKey& stream) const;

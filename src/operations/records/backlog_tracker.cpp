@@ -6,7 +6,7 @@
 
 namespace feedrelay {
 
-Duration get_critical_margin(Duration delay) { return std::min(2 * kSampleInterval, delay / 2); }
+Duration get_shortage_margin(Duration delay) { return std::min(2 * kSampleInterval, delay / 2); }
 
 void BacklogTracker::review(const SupplySample& sample, Duration delay) {
   // `sample.time` is that of the slowest worker, and the publisher's clock offset varies.
@@ -21,7 +21,7 @@ void BacklogTracker::review(const SupplySample& sample, Duration delay) {
     Pull& pull = pulls_[feed.name] = {feed.margin, feed.margin > delay / 2};
     pull.is_continuous |= !is_late && previous != previous_pulls.end() && previous->second.is_continuous &&
                           previous->second.margin - feed.margin <= elapsed + kMarginNoise;
-    if (pull.is_continuous && feed.margin < get_critical_margin(delay)) pull.backlog = delay - feed.margin;
+    if (pull.is_continuous && feed.margin < get_shortage_margin(delay)) pull.backlog = delay - feed.margin;
   }
 }
 

@@ -11,7 +11,7 @@ namespace feedrelay {
 
 // A node whose margin is below this may miss a slot. A missing packet has such a margin at two samples, unless the
 // delay is short.
-Duration get_critical_margin(Duration delay);
+Duration get_shortage_margin(Duration delay);
 
 struct SupplySample {
   const NodeStatus& status;

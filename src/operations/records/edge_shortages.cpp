@@ -28,7 +28,7 @@ std::vector<Buffer> ShortageTracker::review(Instant now, const SupplySample& sam
     has_news |= now - std::exchange(shortage.end, now) > kHeartbeatInterval;
   };
   for (const FeedStatus& feed : status.feeds) {
-    if (feed.margin < get_critical_margin(delay)) add_shortage(hash_feed_name(feed.name));
+    if (feed.margin < get_shortage_margin(delay)) add_shortage(hash_feed_name(feed.name));
   }
   const bool is_late = sample.is_overloaded || now - sample.time > kSampleInterval + delay / 5;
   if (is_late || (status.admission && sample.time - status.admission->shortage_time < kHeartbeatInterval))

@@ -89,7 +89,7 @@ class EventRecorder {
   Ledger& ledger_;
   std::string name_;
   std::string region_;
-  EventWriter writer_;
+  LedgerEventWriter writer_;
   FeedRecorder feeds_;
   ConfigTimes config_times_;
   PathMonitor paths_;

@@ -10,7 +10,7 @@ constexpr Duration kMaxExtension = 24h;
 
 }  // namespace
 
-Record EventWriter::create_event(EventKind kind, const std::string& subject, WallTime start) {
+Record LedgerEventWriter::create_event(EventKind kind, const std::string& subject, WallTime start) {
   return {.series = {"", random_.draw_bits()},
           .event = kind,
           .subject = subject,
@@ -19,7 +19,7 @@ Record EventWriter::create_event(EventKind kind, const std::string& subject, Wal
           .start = start};
 }
 
-void EventWriter::extend_event(Record& record, WallTime end, bool has_ended, Duration checkpoint_interval) {
+void LedgerEventWriter::extend_event(Record& record, WallTime end, bool has_ended, Duration checkpoint_interval) {
   while (end - record.start > kMaxSpanDuration) {
     record.duration = kMaxSpanDuration;
     record.status = RecordStatus::kClosed;
@@ -34,7 +34,7 @@ void EventWriter::extend_event(Record& record, WallTime end, bool has_ended, Dur
     ledger_.publish(record.get_key());
 }
 
-void EventWriter::write_version(const Record& record, Duration checkpoint_interval) {
+void LedgerEventWriter::write_version(const Record& record, Duration checkpoint_interval) {
   const Record* held = ledger_.find_record(record.get_key());
   if (held != nullptr && held->reason == record.reason && record.status == RecordStatus::kOpen &&
       held->duration / checkpoint_interval == record.duration / checkpoint_interval) {

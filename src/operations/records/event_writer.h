@@ -9,9 +9,9 @@
 
 namespace feedrelay {
 
-class EventWriter {
+class LedgerEventWriter {
  public:
-  EventWriter(Ledger& ledger, const NodeConfig& gateway, uint64_t seed)
+  LedgerEventWriter(Ledger& ledger, const NodeConfig& gateway, uint64_t seed)
       : ledger_(ledger), name_(gateway.name), region_(gateway.region), random_(seed) {}
 
   // The first record of a new series. It is not in the ledger before extend_event.

@@ -27,7 +27,7 @@ class FeedRecorder {
     std::optional<WallTime> backlog_time{};
   };
 
-  FeedRecorder(Ledger& ledger, EventWriter& writer, std::string region)
+  FeedRecorder(Ledger& ledger, LedgerEventWriter& writer, std::string region)
       : ledger_(ledger), writer_(writer), region_(std::move(region)) {}
 
   void receive_inputs(Instant now, const FeedInputs& message);
@@ -109,7 +109,7 @@ class FeedRecorder {
   PublisherState record_inputs(const ClockReading& time, const std::string& feed, std::vector<FeedInput> inputs);
 
   Ledger& ledger_;
-  EventWriter& writer_;
+  LedgerEventWriter& writer_;
   std::string region_;
   PublisherRoster roster_{writer_};
   std::set<std::string> configured_feeds_;  // At the last review.

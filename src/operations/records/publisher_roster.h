@@ -12,7 +12,7 @@ namespace feedrelay {
 
 class PublisherRoster {
  public:
-  explicit PublisherRoster(EventWriter& writer) : writer_(writer) {}
+  explicit PublisherRoster(LedgerEventWriter& writer) : writer_(writer) {}
 
   // `record` is of EventKind::kPublisherHeard.
   void note_record(const Record& record);
@@ -32,7 +32,7 @@ class PublisherRoster {
 
   void write_record(const std::string& feed, uint64_t series_id, const Publisher& publisher);
 
-  EventWriter& writer_;
+  LedgerEventWriter& writer_;
   std::map<std::string, std::map<uint64_t, Publisher>> publishers_;  // By feed and series.
 };
 

@@ -124,7 +124,7 @@ class FaultScheduleTest : public DeliveryRecordsTest,
     // As at an edge, except that no fault of the access link affects it.
     const auto is_on_air = [&](const PublisherRun& run) { return run.time.contains(now_ - config_->delay); };
     const bool is_cut_off = fault_ <= Fault::kBackbone && fault_time_.contains(now_) &&
-                            fault_time_.contains(now_ - config_->delay + get_critical_margin(config_->delay));
+                            fault_time_.contains(now_ - config_->delay + get_shortage_margin(config_->delay));
     if (name != "b-edge") return {};
     const bool has_feed = std::ranges::any_of(runs_, is_on_air) && !is_cut_off;
     return {.feeds = {{.name = "feed", .margin = has_feed ? config_->delay : 0s}}};

@@ -1,0 +1,15 @@
+# Three names had two definitions each
+
+**Found by** the first [unity build](../ci-on-eight-cores.md) and a search of the headers for further cases.
+
+**How it showed.** Only as compiler errors there. `feedrelay` linked two classes `EventWriter`, two classes
+`VerifiedPackets` and two functions `get_critical_margin`, one of them inline.
+
+**Cause.** Different modules chose the same name in one namespace. The linker keeps one copy of each inline function, such
+as a destructor, so the program was right only where the compiler had inlined the other one. The release binary had one
+`~EventWriter` for both classes.
+
+**Fix.** `LedgerEventWriter`, `VerifiedPacketRanges` and `get_shortage_margin`. No cost.
+
+**Test.** The sanitizer builds do not compile with the old `EventWriter` or `get_critical_margin`. They see only the
+definitions that meet in one target, which the two `VerifiedPackets` need not.
