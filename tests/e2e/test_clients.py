@@ -197,7 +197,9 @@ def test_a_publisher_that_returns_starts_a_new_epoch_and_a_rival_is_refused(clie
 @pytest.mark.parametrize("command", ["publish", "subscribe"])
 def test_a_final_refusal_exits_with_status_3(clients, command):
     result = run_feedrelay(*clients.get_arguments(command, "/dev/null", feed="other"), expected_status=3)
-    [refusal] = clients.read_events(command, "refused")
+    *retried_refusals, refusal = clients.read_events(command, "refused")
+    # A node that has just started gives a retry time until another one has confirmed its list of amendments.
+    assert [(event["reason"], event["retry_after_ms"]) for event in retried_refusals] in ([], [("forbidden", 1000)])
     assert refusal["reason"] in result.stderr and "retry_after_ms" not in refusal
 
 
