@@ -94,6 +94,8 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     Interval interval = whole;
     interval.start = std::max(whole.start, query.from);
     interval.end = std::min(whole.end, query.to);
+    // A report of the present is created seconds after its `to`. The next one has the rest of this interval.
+    interval.is_ongoing |= whole.end > query.to && !query.needs_final_totals;
     const Duration duration = interval.end - interval.start;
     const double share = whole.end > whole.start ? to_seconds(duration) / to_seconds(whole.end - whole.start) : 1;
     const auto prorate = [&](uint64_t count) {

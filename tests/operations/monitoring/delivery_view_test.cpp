@@ -156,6 +156,19 @@ TEST_F(DeliveryViewTest, AnOffsetSkipsTheNewestEvents) {
   EXPECT_THAT(list_events(100), IsEmpty());
 }
 
+TEST_F(DeliveryViewTest, AGapThatEndsWhileTheReportWaitsForRecordsIsOngoing) {
+  start_span(subscribers_[1], DeliveryState::kHost);
+  run_for(5s);
+  const WallTime request_time = get_time().wall_time;
+  run_for(300ms);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  run_for(2s);
+  const auto is_ongoing = [&](const RecordQuery& query) { return create_report(query).at("gaps").at(0).at("ongoing"); };
+  EXPECT_EQ(is_ongoing({.to = request_time, .client = "far"}), true);
+  EXPECT_EQ(is_ongoing({.to = get_time().wall_time, .client = "far"}), false);
+  EXPECT_EQ(is_ongoing({.to = request_time, .client = "far", .needs_final_totals = true}), false);
+}
+
 TEST(NodeProblems, AnEdgeThatHasSuspendedSubscriptionsIsUnhealthy) {
   NodeSample sample;
   sample.status.admission.emplace().suspensions = {{"uplink_saturated", 3}};
