@@ -175,7 +175,7 @@ class SrtTransport final : public DecoderTransport {
     if (is_new) {
       entry->second = {static_cast<size_t>(get_srt_socket_value(peer, SRTO_PAYLOADSIZE)),
                        std::chrono::milliseconds(get_srt_socket_value(peer, SRTO_PEERLATENCY)),
-                       static_cast<size_t>(std::max(get_srt_socket_value(peer, SRTO_MSS) - kSrtHeaderBytes, 1))};
+                       static_cast<size_t>(std::max(get_srt_socket_value(peer, SRTO_MSS) - kSrtOverheadBytes, 1))};
     }
     return entry->second;
   }

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kAcknowledgementTimeout = 1s;
 // Beyond the latency, for a handshake that was slower than the data, which delays all releases.
 constexpr Duration kReleaseTimeout = 1s;
-constexpr double kHeaderBytes = kSrtHeaderBytes;
+constexpr double kHeaderBytes = kSrtOverheadBytes;
 
 // pktSndDropTotal of libsrt 1.5.1 counts each drop once, however many packets it has. The bytes are right.
 uint64_t count_dropped_packets(const SRT_TRACEBSTATS& stats) {

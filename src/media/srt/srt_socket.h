@@ -8,7 +8,7 @@
 namespace feedrelay {
 
 // The IP, UDP and SRT headers of a data packet. libsrt includes them in its byte counts and in the MSS.
-inline constexpr int32_t kSrtHeaderBytes = 44;
+inline constexpr int32_t kSrtOverheadBytes = 44;
 
 // Returns 0 if the socket is closed.
 int32_t get_srt_socket_value(SRTSOCKET socket, SRT_SOCKOPT id);
