@@ -1,4 +1,5 @@
 include(GoogleTest)
+include(${CMAKE_CURRENT_LIST_DIR}/unity_build.cmake)
 
 # The modules whose tests start threads. Only they run under TSan.
 set(threaded_modules wire storage platform media monitoring lab_emulator)
@@ -13,6 +14,7 @@ function(add_test_program name)
     return()
   endif()
   add_executable(${name}_test ${ARGN})
+  enable_unity_build(${name}_test)
   target_link_libraries(${name}_test PRIVATE feedrelay_${name} test_default_logger test_property_seed GTest::gmock_main
                                              rapidcheck)
   # CTest starts each test case through this launcher. CMake has TEST_LAUNCHER only from version 3.29 on.
@@ -55,6 +57,7 @@ function(add_module name)
                      COMMAND ${CMAKE_COMMAND} "-Dfiles=${files}" "-Dvisible_modules=${visible_modules}" -P ${check_script}
                      COMMAND ${CMAKE_COMMAND} -E touch includes.checked)
   add_library(feedrelay_${name} STATIC ${files} includes.checked)
+  enable_unity_build(feedrelay_${name})
   set_target_properties(feedrelay_${name} PROPERTIES FEEDRELAY_VISIBLE_MODULES "${visible_modules}")
   target_include_directories(feedrelay_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(feedrelay_${name} PUBLIC ${ARGN})

@@ -7,6 +7,7 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 # Not a library: the linker would drop the subcommands, which register themselves.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(feedrelay ${sources})
+enable_unity_build(feedrelay)
 target_include_directories(feedrelay PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 # For map_code_on_huge_pages.
 target_link_options(feedrelay PRIVATE LINKER:-z,max-page-size=0x200000 LINKER:-z,separate-code)
