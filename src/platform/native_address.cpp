@@ -25,9 +25,4 @@ SocketAddress NativeAddress::to_address() const {
   return address;
 }
 
-bool is_wildcard(const SocketAddress& address) {
-  static const SocketAddress kIpv4Wildcard = SocketAddress::from_ipv4(INADDR_ANY, 0);
-  return address.ip == SocketAddress{}.ip || address.ip == kIpv4Wildcard.ip;
-}
-
 }  // namespace feedrelay

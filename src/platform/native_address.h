@@ -3,7 +3,7 @@
 
 #include <netinet/in.h>
 
-#include "core/base/address.h"
+#include "core/base/loopback.h"
 
 namespace feedrelay {
 
@@ -17,8 +17,5 @@ union NativeAddress {
   SocketAddress to_address() const;
   socklen_t get_size() const { return generic.sa_family == AF_INET ? sizeof ipv4 : sizeof ipv6; }
 };
-
-// True for 0.0.0.0 and ::, with any port.
-bool is_wildcard(const SocketAddress& address);
 
 }  // namespace feedrelay
