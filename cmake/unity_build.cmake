@@ -26,8 +26,9 @@ function(enable_unity_build target)
   list(LENGTH sources source_count)
   foreach(path IN LISTS sources)
     file(READ ${path} text)
-    # clang-tidy finds an unused using-declaration only in the main file of a translation unit.
-    if(text MATCHES "\nusing [A-Za-z0-9_:]+;")
+    # clang-tidy finds an unused using-declaration only in the main file of a translation unit, and the kernel's
+    # sched_param conflicts with that of libc.
+    if(text MATCHES "\nusing [A-Za-z0-9_:]+;|<linux/sched/types.h>")
       continue()
     endif()
     list_declared_names("${text}" names)
