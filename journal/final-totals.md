@@ -13,7 +13,7 @@ any of its subscriptions, also one without time in the period, or if the report 
 | Spans that are missing between two records | The record before them |
 | The account of a publisher that is lost | The first interval that its loss explains |
 | The event that explains a gap of the last 3 s | That gap's start |
-| The start of a match, while no ingest of its venue is reachable | The time off air since the last ingest was lost |
+| The start of a match whose publisher reaches no node | The end of the time off air that its venue's leader has [made final](bugs/unheard-match-changes-final-totals.md) |
 
 The wait for a feed that is off air is split on request, like a span of delivery. An open span's date differs between gateways, so its share could not be called final.
 A gap is still not split, because its cause is looked up from its start, and a request for a report must not change a cause.

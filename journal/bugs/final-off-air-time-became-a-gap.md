@@ -10,4 +10,4 @@
 
 **Test.** `TheWaitForAMatchIsProvisionalWhileNoIngestOfItsVenueIsReachable`.
 
-**Cost.** If a venue's ingests are switched off while subscribers wait, the totals from then on are final a day later. A publisher that reaches no ingest leaves no such evidence, which is a known issue.
+**Cost.** If a venue's ingests are switched off while subscribers wait, the totals from then on are final a day later. A publisher that reaches no ingest leaves no such evidence, so [a later fix](unheard-match-changes-final-totals.md) replaced this one.

@@ -11,7 +11,7 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
-from live_feed import PACKET_BYTES, Subscription
+from live_feed import PACKET_BYTES, LiveFeed, Subscription
 from local_network import LocalNetwork, run_feedrelay, wait_until
 from test_billing import select_known_keys
 
@@ -283,6 +283,25 @@ def test_the_totals_of_a_past_period_are_final_while_its_subscription_runs(netwo
     live_feed.wait_for_packets(500)
     network.stop_process("subscriber")
     assert read_report(network, "--to", running["to"])["clients"] == billed
+
+
+def test_the_wait_of_an_ended_subscription_becomes_final_on_request(network: LocalNetwork, live_feed: LiveFeed) -> None:
+    network.start_nodes()
+    live_feed.start_subscriber("holder")
+
+    def has_waited() -> bool:
+        clients = json.loads(network.fetch_admin_page("gateway-west", "/report"))["clients"]
+        return any(totals["off_air_seconds"] > 0 for totals in clients)
+
+    wait_until(has_waited, "the subscriber has waited for the feed")
+    network.stop_process("subscriber")
+    report = read_report(network)
+    assert report["clients"][0]["provisional"]
+    options = ["--config", network.config_path, "--json", "--to", report["to"]]
+    wait_until(
+        lambda: not json.loads(run_feedrelay("report", *options).stdout)["clients"][0]["provisional"],
+        "the totals are final",
+    )
 
 
 def test_a_backup_whose_end_is_zeroed_fails_the_report(network: LocalNetwork) -> None:

@@ -161,14 +161,29 @@ void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<s
              query.matches(*entry.second);
     });
   };
-  if (has_no_growing_span()) return;
+  const std::map<std::string, WallTime> covered_times = get_covered_times(read_wall_clock());
+  // The leader of the venue's region decides whether the time off air is final.
+  const auto has_no_undecided_break = [&] {
+    for (const auto& [series, record] : keeper_.get_ledger().get_current_records()) {
+      if (!record->is_event()) break;
+      const auto covered = covered_times.find(record->region);
+      if (record->event == EventKind::kOffAir && (query.feed.empty() || query.feed == record->subject) &&
+          WallTime{} < record->get_decided_time() && record->get_decided_time() < query.to &&
+          covered != covered_times.end() && read_wall_clock() - covered->second <= kMaxActivityAge) {
+        return false;
+      }
+    }
+    return true;
+  };
+  const bool needs_split = !has_no_growing_span();
+  if (!needs_split && has_no_undecided_break()) return;
   keeper_.request_split(query.to, read_wall_clock());
   const Instant deadline = read_monotonic_clock() + kSplitTimeout;
-  while (read_monotonic_clock() < deadline && !has_no_growing_span()) {
+  while (read_monotonic_clock() < deadline && !(has_no_undecided_break() && has_no_growing_span())) {
     if (are_waits_cancelled_) return;
     coverage_wakeup_.wait_for(lock, kPollInterval);
   }
-  coverage_wakeup_.wait_for(lock, kSpanAgreementTime, [] { return false; });
+  if (needs_split) coverage_wakeup_.wait_for(lock, kSpanAgreementTime, [] { return false; });
 }
 
 // A period that has just ended is complete only once its last records have come from all regions.

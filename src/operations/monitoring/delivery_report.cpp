@@ -172,7 +172,6 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
   std::map<std::string, std::map<std::string, Totals>> totals_by_client;
   // By client. A subscription can change the totals of a period in which it has no time yet.
   std::map<std::string, std::set<std::string>> provisional_feeds;
-  std::map<std::string, WallTime> ingest_loss_times;  // By feed.
   std::vector<Gap> gaps;
   std::vector<Gap> unknown_periods;
   for (auto first = records.begin(), last = first; first != records.end(); first = last) {
@@ -181,9 +180,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
     Totals totals;
     const std::vector<Interval> timeline = attribution.build_timeline({first, last});
     add_timeline(timeline, query, totals, gaps, unknown_periods);
-    const auto [loss_time, is_new] = ingest_loss_times.try_emplace(first->subject);
-    if (is_new) loss_time->second = find_ingest_loss_time(config, attribution.get_events(), first->subject, now);
-    if (find_final_time({first, last}, timeline, loss_time->second, now) < query.to)
+    if (find_final_time({first, last}, timeline, now) < query.to)
       provisional_feeds[first->series.client].insert(first->subject);
     if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
   }

@@ -23,6 +23,7 @@ std::vector<Event> join_events(std::vector<Event> events) {
       joined.push_back(std::move(event));
     } else {
       joined.back().end = std::max(joined.back().end, event.end);
+      joined.back().final_time = std::max(joined.back().final_time, event.final_time);
     }
   }
   return joined;
@@ -118,11 +119,15 @@ EventIndex::EventIndex(std::span<const Record> records) {
     std::vector<Event>& events = events_[{record.event, record.subject}];
     events.push_back({record.event, record.subject, record.node, record.start,
                       is_open ? find_open_end(record) : record.get_end(), false, record.region});
+    if (record.event == EventKind::kOffAir) events.back().final_time = record.get_final_time();
+    if (record.event == EventKind::kOnAir && record.start < record.get_final_time())
+      final_breaks_[record.subject].push_back({.start = record.start, .end = record.get_final_time()});
     if (record.event == EventKind::kRegionUnreachable)
       region_events_[{record.region, record.subject}].push_back(events.back());
   }
   for (auto& [key, events] : events_) events = join_events(std::move(events));
   for (auto& [key, events] : region_events_) events = join_events(std::move(events));
+  for (auto& [feed, events] : final_breaks_) events = join_events(std::move(events));
   for (auto& [key, events] : events_) {
     if (key.first == EventKind::kOffAir) events = remove_air_time(events);
   }
@@ -258,6 +263,11 @@ std::span<const Event> EventIndex::find_events(EventKind kind, const std::string
 std::span<const Segment> EventIndex::find_segments(const std::string& feed) const {
   const auto found = segments_.find(feed);
   return found != segments_.end() ? found->second : std::span<const Segment>{};
+}
+
+std::span<const Event> EventIndex::find_final_breaks(const std::string& feed) const {
+  const auto found = final_breaks_.find(feed);
+  return found != final_breaks_.end() ? found->second : std::span<const Event>{};
 }
 
 // Until when `region` had a leader without interruption from `start` on. The search stops at `end`.

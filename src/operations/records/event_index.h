@@ -21,6 +21,7 @@ struct Event {
   WallTime end;              // Or kOngoing.
   bool is_declared = false;  // An off-air event that starts exactly where its publisher ended the feed.
   std::string region{};      // Of the observer.
+  WallTime final_time{};     // Of an off-air event, as in Record.
 };
 
 // Of a record of EventKind::kAirSegment.
@@ -48,6 +49,8 @@ class EventIndex {
   std::span<const Event> find_events(EventKind kind, const std::string& subject, WallTime start, WallTime end) const;
   // By start.
   std::span<const Segment> find_segments(const std::string& feed) const;
+  // The starts of matches that no node had heard of when that time became final as off air. By start.
+  std::span<const Event> find_final_breaks(const std::string& feed) const;
   // True if `region` had a leader from `start` to `end`.
   bool was_recording(const std::string& region, WallTime start, WallTime end) const {
     return find_recording_end(region, start, end) >= end;
@@ -88,7 +91,8 @@ class EventIndex {
   std::map<std::string, WallTime> activity_ends_;
   std::map<std::string, WallTime> unreachable_ends_;
   std::map<std::pair<EventKind, std::string>, std::vector<Event>> events_;
-  std::map<std::string, std::vector<Segment>> segments_;  // By feed.
+  std::map<std::string, std::vector<Segment>> segments_;    // By feed.
+  std::map<std::string, std::vector<Event>> final_breaks_;  // By feed.
   // By the observer's region and the unreachable one; then by start, and disjoint.
   std::map<std::pair<std::string, std::string>, std::vector<Event>> region_events_;
 };

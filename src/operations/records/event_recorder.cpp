@@ -186,6 +186,22 @@ void EventRecorder::review(const ClockReading& time, const NetworkConfig& config
     }
   }
   for (const auto& [key, start] : conditions) start_event(time, key, start, false);
+  record_final_times(feed_conditions);
+}
+
+// The open records have grown in this review, so other nodes take the published versions for newer ones.
+void EventRecorder::record_final_times(const std::map<std::string, FeedRecorder::Condition>& conditions) {
+  for (const uint64_t id : own_ids_) {
+    const std::shared_ptr<Record> record = ledger_.share_current_record({"", id});
+    if (record == nullptr || record->event != EventKind::kOffAir) continue;
+    const FeedRecorder::Condition& condition = conditions.at(record->subject);
+    if (condition.kind != EventKind::kOffAir) continue;
+    if (condition.final_time <= record->get_final_time() && condition.decided_time <= record->get_decided_time())
+      continue;
+    record->set_final_time(condition.final_time);
+    record->set_decided_time(std::max(condition.decided_time, record->get_decided_time()));
+    ledger_.publish(record->get_key());
+  }
 }
 
 void EventRecorder::start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended) {

@@ -38,6 +38,7 @@ class EventRecorder {
   void mark_region_heard(Instant now, const std::string& region) { region_times_[region] = now; }
   // This node could not have received heartbeats until now.
   void restart_timeouts(Instant now) { listen_time_ = now; }
+  void request_final_time(WallTime time) { feeds_.request_final_time(time); }
   // Call it several times a second. Only the region's leader writes records. It ends those of its predecessor
   // where they stand, and continues their events in records of its own.
   void review(const ClockReading& time, const NetworkConfig& config, std::span<const LinkStatus> links, bool is_leader);
@@ -83,6 +84,7 @@ class EventRecorder {
   void end_event_at_outage(WallTime now, const Record& record);
   void record_activity(const ClockReading& time, const NetworkConfig& config);
   void add_unobserved_conditions(const ClockReading& time, Conditions& conditions);
+  void record_final_times(const std::map<std::string, FeedRecorder::Condition>& conditions);
   void start_event(const ClockReading& time, const EventKey& key, WallTime start, bool has_ended);
   void continue_event(const ClockReading& time, Record record, bool has_ended);
 

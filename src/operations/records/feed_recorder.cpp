@@ -11,6 +11,7 @@ constexpr Duration kTimeTolerance = 1s;
 constexpr Duration kMaxActivityAge = PublisherActivity::kMaxAge - 1h;
 // Covers the repeated loss of one part of an ingest's list.
 constexpr Duration kFeedNameTimeout = 10 * kHeartbeatInterval;
+constexpr Duration kRedialTimeout = 2 * kNodeTimeout;
 
 // The same at every gateway, so that a declaration is recorded once.
 SeriesKey get_declaration_series(const std::string& feed, const PublisherActivity& activity) {
@@ -124,6 +125,10 @@ void FeedRecorder::note_record(const Record& record) {
   History& history = histories_[record.subject];
   if (record.event == EventKind::kOffAir && record.get_end() >= history.off_air_end)
     history.has_off_air_ended = record.status == RecordStatus::kFinal;
+  if (record.event == EventKind::kOffAir) {
+    history.first_off_air_start = std::min(history.first_off_air_start, record.start);
+    history.final_time = std::max(history.final_time, record.get_final_time());
+  }
   history.*field = std::max(history.*field, record.get_end());
 }
 
@@ -175,6 +180,7 @@ void FeedRecorder::record_packets(const ClockReading& time, const std::string& f
       writer_.extend_event(off_air, first_time, true);
     }
     record = writer_.create_event(EventKind::kOnAir, feed, std::max(first_time, history.on_air_end));
+    record->set_final_time(history.final_time);
     history.run_id = activity.run_id;
   }
   writer_.extend_event(*record, last_time, false);
@@ -237,6 +243,31 @@ PublisherState FeedRecorder::record_inputs(const ClockReading& time, const std::
     if (!has_ended(input)) state = std::max(state, input.state);
   }
   return state;
+}
+
+// A publisher that reaches no node looks like none, so time off air is final only on request. It then stays off air,
+// and a match that turns out to have begun earlier is billed from the end of that period. The request waits while the
+// venue, last heard at `venue_time`, or a standby is out of contact.
+FeedRecorder::Condition FeedRecorder::create_off_air_condition(const ClockReading& time, const FeedConfig& feed,
+                                                               WallTime start, Instant listen_time,
+                                                               Instant venue_time) const {
+  const History& history = histories_.at(feed.name);
+  Condition condition{.kind = EventKind::kOffAir, .start = start, .final_time = history.final_time};
+  if (time.now - listen_time > kNodeTimeout)
+    condition.standby_loss_time = roster_.find_lost_publisher(feed.name, time.wall_time);
+  const auto outage = unreachable_times_.find(feed.venue);
+  // A publisher has yet to dial the ingests that have just returned.
+  if (outage != unreachable_times_.end() && outage->second < venue_time && time.now - outage->second < kRedialTimeout)
+    venue_time = kLongAgo;
+  // A report reads no records beyond kMaxSilence after its period, so it cannot see that an older break goes on.
+  const WallTime contact_time = std::min(time.to_wall_time(std::max(venue_time, time.now - kMaxSilence)),
+                                         condition.standby_loss_time.value_or(time.wall_time));
+  const WallTime final_time = std::min(requested_final_time_, contact_time);
+  const WallTime break_start = std::max(history.declaration_time, std::min(history.first_off_air_start, start));
+  if (final_time > break_start) condition.final_time = std::max(condition.final_time, final_time);
+  const bool is_contact_lost = time.wall_time - contact_time > kShortNodeTimeout;
+  condition.decided_time = std::max(break_start, is_contact_lost ? requested_final_time_ : final_time);
+  return condition;
 }
 
 std::vector<FeedRecorder::RecordedIngest> FeedRecorder::collect_ingests(Instant now, const NetworkConfig& config,
@@ -338,9 +369,8 @@ std::map<std::string, FeedRecorder::Condition> FeedRecorder::review(const ClockR
                                   time.now - unreachable_times_.at(feed.venue) < kNodeTimeout;
     if (state < PublisherState::kEncoderSilent && history.is_off_air()) {
       const WallTime known_end = history.get_break_end();
-      conditions[feed.name] = {EventKind::kOffAir, known_end > WallTime{} ? known_end : time.to_wall_time(feed_time)};
-      if (time.now - listen_time > kNodeTimeout)
-        conditions[feed.name].standby_loss_time = roster_.find_lost_publisher(name, time.wall_time);
+      const WallTime start = known_end > WallTime{} ? known_end : time.to_wall_time(feed_time);
+      conditions[feed.name] = create_off_air_condition(time, feed, start, listen_time, venue->second);
     } else if (is_venue_heard && !awaits_publisher) {
       const EventKind failure =
           state >= PublisherState::kWaiting ? EventKind::kEncoderSilent : EventKind::kPublisherLost;

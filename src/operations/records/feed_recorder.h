@@ -25,6 +25,9 @@ class FeedRecorder {
     // Further events of the feed, with their starts.
     std::optional<WallTime> standby_loss_time{};
     std::optional<WallTime> backlog_time{};
+    // Of kOffAir, as in Record.
+    WallTime final_time{};
+    WallTime decided_time{};
   };
 
   FeedRecorder(Ledger& ledger, LedgerEventWriter& writer, std::string region)
@@ -36,6 +39,8 @@ class FeedRecorder {
   // True if some region's leader records `feed`, and no gateway has removed it.
   bool is_recorded(const std::string& feed, WallTime now) const;
   bool is_removed(const std::string& feed) const;
+  // A report needs final totals up to `time`.
+  void request_final_time(WallTime time) { requested_final_time_ = time; }
   // The leader calls it several times a second. Returns the conditions of its region's feeds. This gateway has been
   // listening since `listen_time`. A venue is unreachable after `venue_timeout`.
   std::map<std::string, Condition> review(const ClockReading& time, const NetworkConfig& config,
@@ -78,6 +83,8 @@ class FeedRecorder {
     WallTime failure_end;
     WallTime removal_time;
     WallTime restoration_time;
+    WallTime first_off_air_start = WallTime::max();
+    WallTime final_time;                  // The latest Record::get_final_time.
     bool has_off_air_ended = false;       // The record with off_air_end is final.
     std::optional<Record> on_air_record;  // This gateway's own, of the publisher `run_id`.
     uint64_t run_id = 0;
@@ -104,6 +111,8 @@ class FeedRecorder {
   void record_segments(const ClockReading& time, const std::string& feed, const FeedInput& input);
   void record_end(const ClockReading& time, const std::string& feed, const PublisherActivity& activity);
   void record_last_exit(const std::string& feed);
+  Condition create_off_air_condition(const ClockReading& time, const FeedConfig& feed, WallTime start,
+                                     Instant listen_time, Instant venue_time) const;
   void write_moment(EventKind kind, const std::string& feed, WallTime time);
   // Returns the best state of the publishers that have not ended the feed.
   PublisherState record_inputs(const ClockReading& time, const std::string& feed, std::vector<FeedInput> inputs);
@@ -118,6 +127,7 @@ class FeedRecorder {
   std::map<std::string, Instant> unreachable_times_;  // By venue: when none of its ingests was last heard.
   Instant review_time_ = kLongAgo;
   Instant first_review_time_;  // Of the current series of reviews.
+  WallTime requested_final_time_;
   uint64_t applied_change_ = 0;
   bool has_reviewed_config_ = false;
 };

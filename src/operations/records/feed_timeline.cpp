@@ -45,6 +45,17 @@ FeedTimeline::FeedTimeline(const NetworkHistory& history, const std::string& fee
     end = segment.end;
   }
   add_break(end, kOngoing, previous, nullptr);
+  for (const Event& final_break : history.get_events().find_final_breaks(feed))
+    extend_break(final_break.start, final_break.end);
+}
+
+// The records of one match date its `start` differently, so the time off air continues from the break before it.
+void FeedTimeline::extend_break(WallTime start, WallTime end) {
+  const auto first = std::ranges::lower_bound(phases_, start - kEncoderTimeout, {}, &Phase::end);
+  for (auto phase = first; phase != phases_.end() && phase->start < start; ++phase) {
+    if (phase->kind == Kind::kOffAir && phase->end < start) start = phase->end;
+  }
+  overwrite_phases({start, end, Kind::kOffAir}, phases_);
 }
 
 // By start.

@@ -43,6 +43,7 @@ class FeedTimeline {
  private:
   // `previous` or `next` is null at an end of the records.
   void add_break(WallTime start, WallTime end, const Segment* previous, const Segment* next);
+  void extend_break(WallTime start, WallTime end);
   std::vector<const Event*> list_events(WallTime start, WallTime end) const;
   Phase::Kind classify_break(const Segment* previous, const Segment* next) const;
   std::optional<WallTime> find_venue_time(const std::optional<SpanAnchor>& anchor) const;

@@ -32,21 +32,7 @@ bool awaits_publisher(const Finding& finding) {
 
 }  // namespace
 
-WallTime find_ingest_loss_time(const NetworkConfig& config, const EventIndex& events, const std::string& feed,
-                               WallTime now) {
-  const FeedConfig* declared = config.find_feed(feed);
-  std::optional<WallTime> time;
-  for (const NodeConfig& node : config.nodes) {
-    if (declared == nullptr || node.role != Role::kIngest || node.venue != declared->venue) continue;
-    const std::span<const Event> outages = events.find_events(EventKind::kNodeUnreachable, node.name);
-    if (outages.empty() || outages.back().end < now - kDetectionTime) return kOngoing;
-    time = std::max(time.value_or(WallTime{}), outages.back().start);
-  }
-  return time.value_or(kOngoing);
-}
-
-WallTime find_final_time(std::span<const Record> series, std::span<const Interval> timeline, WallTime ingest_loss_time,
-                         WallTime now) {
+WallTime find_final_time(std::span<const Record> series, std::span<const Interval> timeline, WallTime now) {
   const bool is_continued = may_continue(series.back(), timeline.back(), now);
   WallTime time = is_continued ? series.back().start : kOngoing;
   const Record* first_uncounted = find_first_uncounted_record(series);
@@ -63,9 +49,11 @@ WallTime find_final_time(std::span<const Record> series, std::span<const Interva
     const bool awaits_account = now < interval.end + kMaxAccountDelay &&
                                 (awaits_publisher(interval.finding) || is_incomplete(*interval.record));
     if (awaits_count || awaits_events || awaits_account) time = std::min(time, interval.start);
-    if (interval.finding.outcome == Outcome::kOffAir && ingest_loss_time < interval.end &&
-        now < interval.end + kMaxAccountDelay) {
-      time = std::min(time, std::max(interval.start, ingest_loss_time));
+    // A publisher that reaches no node may have begun a match.
+    const Event* event = interval.finding.event;
+    if (interval.finding.outcome == Outcome::kOffAir && event != nullptr && event->end == kOngoing &&
+        event->final_time < interval.end && now < interval.end + kMaxAccountDelay) {
+      time = std::min(time, std::max(interval.start, event->final_time));
     }
   }
   return time;

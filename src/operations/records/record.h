@@ -137,6 +137,17 @@ struct Record {
     return WallTime{std::chrono::milliseconds(std::min<uint64_t>(released_bytes, kNever.time_since_epoch() / 1ms))};
   }
   void set_origin(WallTime time) { released_bytes = static_cast<uint64_t>(time.time_since_epoch() / 1ms); }
+  // Of an EventKind::kOffAir: the feed's time off air is final up to the result, whatever a publisher tells later. A
+  // kOnAir record has the value that its feed had when that publisher was first heard.
+  WallTime get_final_time() const { return get_origin(); }
+  void set_final_time(WallTime time) { set_origin(ceil<std::chrono::milliseconds>(time)); }
+  // Of an EventKind::kOffAir: requests for final totals up to the result are decided. Zero in the records of 0.3.0.
+  WallTime get_decided_time() const {
+    return WallTime{std::chrono::milliseconds(std::min<uint64_t>(gap_packets, kNever.time_since_epoch() / 1ms))};
+  }
+  void set_decided_time(WallTime time) {
+    gap_packets = static_cast<uint64_t>(ceil<std::chrono::milliseconds>(time).time_since_epoch() / 1ms);
+  }
   bool is_event() const { return event != EventKind::kNone; }
   bool is_feed_event() const { return is_event() && event <= EventKind::kVenueUnreachable; }
   bool is_evidence() const { return is_evidence_kind(event); }

@@ -290,7 +290,9 @@ void RecordKeeper::review_gateway(const ClockReading& time, std::span<const Link
     retentions_.review(time.wall_time, *config_, !events_.is_leader(),
                        [&](const NodeConfig& node) { return find_continuity(time, node); });
   }
+  events_.request_final_time(splits_.get_requested_time());
   events_.review(time, *config_, links, is_leader);
+  splits_.skip_needless_split(ledger_, self_.region, time.wall_time);
   subscriptions_.set_split_time(splits_.update_split_time(time.wall_time));
   subscriptions_.review(time, *config_, is_leader);
   checkpoints_.publish_records(time.wall_time);

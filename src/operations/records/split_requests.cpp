@@ -1,5 +1,8 @@
 #include "operations/records/split_requests.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "operations/records/checkpoint_publisher.h"
 
 namespace feedrelay {
@@ -20,6 +23,15 @@ SplitSelector::SplitSelector(const Ledger& ledger, WallTime time) : time_(time) 
 
 void SplitRequests::request_split(WallTime time, WallTime now) {
   if (time <= now + CheckpointPublisher::kMaxRequestAge) requested_time_ = std::max(requested_time_, time);
+}
+
+void SplitRequests::skip_needless_split(const Ledger& ledger, const std::string& region, WallTime now) {
+  if (requested_time_ >= now || std::exchange(checked_time_, requested_time_) == requested_time_) return;
+  const SplitSelector selector(ledger, requested_time_);
+  const auto needs_split = [&](const auto& entry) {
+    return entry.second->region == region && selector.needs_split(*entry.second);
+  };
+  if (std::ranges::none_of(ledger.get_current_records(), needs_split)) split_time_ = requested_time_;
 }
 
 WallTime SplitRequests::update_split_time(WallTime now) {

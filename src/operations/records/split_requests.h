@@ -34,13 +34,16 @@ class SplitRequests {
   void request_split(WallTime time, WallTime now);
   // The latest request, which this node passes on to the peers that it copies from.
   WallTime get_requested_time() const { return requested_time_; }
+  // A request that closes no span of `region` does not count toward the rate. Call it before update_split_time.
+  void skip_needless_split(const Ledger& ledger, const std::string& region, WallTime now);
   // A gateway calls it several times a second. Returns the time for SplitSelector, which lags behind frequent requests.
   WallTime update_split_time(WallTime now);
 
  private:
   WallTime requested_time_;
   WallTime split_time_;
-  WallTime quota_time_;  // When the splits so far will have been within the sustained rate.
+  WallTime checked_time_;  // The last request that skip_needless_split has seen.
+  WallTime quota_time_;    // When the splits so far will have been within the sustained rate.
 };
 
 }  // namespace feedrelay

@@ -118,23 +118,55 @@ TEST_F(FinalTotalsTest, TheWaitForAMatchIsProvisionalWhileNoIngestOfItsVenueIsRe
   EXPECT_GT(get_totals(query)["gap_seconds"], 5);
 }
 
-// Known issue. Such a match looks like the wait after the last one, which is to be final.
-TEST_F(FinalTotalsTest, AMatchWhosePublisherReachesNoIngestChangesNoFinalTotals) {
-  publishers_[0].state = PublisherState::kStopped;
-  run_for(config_->delay);
-  start_span(subscribers_[1], DeliveryState::kNetwork);
-  run_for(10s);
-  const std::string ingest_name = std::exchange(ingest_name_, {});
-  publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
-  run_for(10s);
+class UnheardMatchTest : public FinalTotalsTest {
+ protected:
+  // The next match has run for 10 s, and its publisher has reached no ingest.
+  void SetUp() override {
+    FinalTotalsTest::SetUp();
+    publishers_[0].state = PublisherState::kStopped;
+    run_for(config_->delay);
+    start_span(subscribers_[1], DeliveryState::kNetwork);
+    run_for(10s);
+    ingest_name_.clear();
+    publishers_ = {{"feed", PublisherState::kSending, {.run_id = 2}}};
+    run_for(10s);
+  }
+  void connect_publisher() {
+    ingest_name_ = "a-ingest";
+    run_for(config_->delay);
+    start_span(subscribers_[1], DeliveryState::kDelivering);
+    run_for(10s);
+  }
+};
+
+TEST_F(UnheardMatchTest, ChangesNoFinalTotalsAndIsAGapAfterThem) {
   const RecordQuery query = end_period();
   const json totals = get_totals(query);
-  ingest_name_ = ingest_name;
-  run_for(config_->delay);
-  start_span(subscribers_[1], DeliveryState::kDelivering);
+  ASSERT_FALSE(totals["provisional"]);
+  keepers_.erase("a-gateway-0");
   run_for(10s);
-  const bool is_unchanged = totals["provisional"] || totals == get_totals(query);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unchanged), "is_unchanged");
+  connect_publisher();
+  EXPECT_EQ(get_totals(query), totals);
+  EXPECT_NEAR(get_totals({.client = "far"})["gap_seconds"], 15, 0.3);
+}
+
+TEST_F(UnheardMatchTest, IsAGapFromItsStartUnlessFinalTotalsWereRequested) {
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  const RecordQuery query{.to = get_time().wall_time, .client = "far"};
+  run_for(5s);
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+  connect_publisher();
+  EXPECT_NEAR(get_totals({.client = "far"})["gap_seconds_by_cause"]["venue"], 15, 0.3);
+}
+
+TEST_F(UnheardMatchTest, IsAGapSinceTheLossOfTheIngestsIfTheyReturnBeforeItsPublisher) {
+  keepers_.erase("a-ingest");
+  run_for(5s);
+  EXPECT_TRUE(get_totals(end_period())["provisional"]);
+  start_node("a-ingest");
+  run_for(3s);
+  connect_publisher();
+  EXPECT_NEAR(get_totals({.client = "far"})["gap_seconds_by_cause"]["venue"], 13, 0.3);
 }
 
 TEST_F(FinalTotalsTest, IncompleteTotalsAreProvisional) {
