@@ -10,8 +10,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from live_feed import Subscription
-from local_network import read_events, run_feedrelay, wait_until
+from live_feed import LiveFeed, Subscription
+from local_network import LocalNetwork, read_events, run_feedrelay, wait_until
 from test_feed_end import wait_for_feed_state, wait_for_view
 
 SAMPLES_DIRECTORY = Path(__file__).parent / "samples"
@@ -92,6 +92,27 @@ def test_a_subscriber_that_exits_while_its_edges_are_down_reports_to_a_gateway(n
     network.stop_process("subscriber")
     wait_for_view(network, lambda view: view["subscriptions"] == 0, "the subscription has ended")
     assert read_totals(network, "holder")["released_bytes"] == live_feed.output_path.stat().st_size
+
+
+def test_an_outage_is_not_billed_beyond_the_end_of_the_window(network: LocalNetwork, live_feed: LiveFeed) -> None:
+    network.start_nodes()
+    live_feed.start()
+    live_feed.wait_for_packets(1)
+    amend = ["amend", "--config", network.config_path, "holder"]
+    run_feedrelay(*amend, "--expires", "now+1h")
+    run_feedrelay(*amend, "--add-window", "--feeds", "*", "--not-before", "now+2h", "--expires", "now+3h")
+    end_time = round(time.time() + 4)
+    run_feedrelay(*amend, "--window", "1", "--expires", end_time)
+    time.sleep(max(0, end_time - 1 - time.time()))
+    for name in ("edge-1", "edge-2"):
+        network.stop_process(name, signal.SIGKILL)
+    wait_for_view(network, lambda view: view["subscriptions"] == 0, "the subscription has ended")
+    time.sleep(max(0, end_time + 4 - time.time()))
+    network.stop_process("subscriber")
+    size = live_feed.output_path.stat().st_size
+    wait_until(lambda: read_totals(network, "holder")["released_bytes"] == size, "the final report has arrived")
+    report = json.loads(network.fetch_admin_page("gateway-west", f"/report?from={end_time + 3}"))
+    assert [gap for gap in report["gaps"] if gap["cause"] != "host"] == []
 
 
 def test_an_output_whose_receiver_leaves_is_an_outage(network, live_feed):

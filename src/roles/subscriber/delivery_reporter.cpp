@@ -26,6 +26,12 @@ constexpr size_t kMaxClosedSpanCount = 1024;
 // kSummaryDuration, whatever is released in it.
 constexpr size_t kSummarySpanCount = 64;
 constexpr Duration kSummaryDuration = 1min;
+// The mean interval is that of about this many packets.
+constexpr uint64_t kAveragedPacketCount = 32;
+// A longer time between two releases is an outage, and says nothing more about the feed's rate.
+constexpr Duration kMaxPacketInterval = 2s;
+// An encoder sends the packets of a frame together, so a pause may last this many mean intervals.
+constexpr int kMaxBurstPacketCount = 8;
 // The subscriber itself suspends a feed for this reason.
 constexpr std::string_view kReceiverSaturatedReason = "receiver_saturated";
 
@@ -202,6 +208,11 @@ void DeliveryReporter::on_release(Instant now, Instant deadline, std::span<const
   const Instant last_time = std::min(now, first_time + (last.timestamp - first.timestamp));
   if (!first_pending_release_) first_pending_release_ = {first_time, {{first.epoch, first.sequence}, first.timestamp}};
   last_mark_ = {lead ? last_time : now, {{last.epoch, last.sequence + 1}, last.timestamp}};
+  if (release_time_ != kLongAgo) {
+    const auto count = static_cast<int64_t>(packets.size());
+    const auto weight = std::max(count, static_cast<int64_t>(std::min(released_packets_, kAveragedPacketCount)));
+    packet_interval_ += (std::min(now - release_time_, kMaxPacketInterval) - count * packet_interval_) / weight;
+  }
   released_packets_ += packets.size();
   for (const Packet* packet : packets) released_bytes_ += packet->get_payload_size();
   event_time_ = release_time_ = counted_slot_ = now;
@@ -379,10 +390,12 @@ void DeliveryReporter::detect_first_packet(Instant now) {
 void DeliveryReporter::update_state(Instant now) {
   const bool is_starting = release_time_ == kLongAgo;
   const bool lacks_feed = is_starting && now - acceptance_time_ > kJoinTimeout && !is_feed_complete(now);
+  // No packet is owed in the usual pauses of a sparse feed.
+  const bool lacks_source = is_source_silent_ && now - release_time_ > kMaxBurstPacketCount * packet_interval_;
   if (!has_signal_ || suspension_reason_ || lacks_feed) {
     enter_gap(now, find_cause(now), 0);
     keyframe_deadline_ = std::max(keyframe_deadline_, now + kStartTimeout);
-  } else if (is_source_silent_ || (is_starting && now > keyframe_deadline_)) {
+  } else if (lacks_source || (is_starting && now > keyframe_deadline_)) {
     const Cause venue{DeliveryState::kVenue, is_source_silent_ ? "" : "no_keyframe"};
     enter_gap(now, is_feed_complete(now) ? venue : find_cause(now), 0);
   } else if (current_.state != DeliveryState::kDelivering && first_pending_release_) {

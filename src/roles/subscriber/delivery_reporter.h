@@ -148,6 +148,7 @@ class DeliveryReporter final : public SuspensionListener {
   std::optional<Mark> first_pending_release_;
   std::optional<Mark> last_mark_;  // Of the last release, or of an epoch's first packet before that.
   Instant release_time_ = kLongAgo;
+  Duration packet_interval_{};        // The mean of the recent releases.
   uint32_t first_release_index_ = 0;  // Up to that span, missed packets are not reported as gaps.
   Instant counted_slot_ = kNever;     // The packets of earlier slots are released, or counted as missed.
   EpochId gap_epoch_{};               // Of the last gap.

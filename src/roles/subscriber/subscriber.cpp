@@ -119,6 +119,10 @@ class Subscriber::State final : public SubscriberHost {
       end_at_expiry(now);
       return kNever;
     }
+    if (!has_reachable_edge_ && is_window_over(now)) {
+      end_window();
+      return kNever;
+    }
     reporter_.note_lateness(now, now - planned_review_time_);
     // A feed that is still joining loses nothing by a stall, and its handshakes run at a lower priority than releases.
     if (site_ && suspension_.is_delivering()) site_->add_lateness(now, now - std::max(deadline_, poll_time_));
@@ -402,6 +406,20 @@ class Subscriber::State final : public SubscriberHost {
       close();
       return listener_.on_verdict(now, {Decision::kRefused, "certificate_expired"});
     }
+    end_window();
+  }
+
+  // An edge ends a window by its own clock and copy of the rights. Without one, this process does so once it has
+  // released what it holds.
+  bool is_window_over(Instant now) const {
+    if (is_refused_ || options_.pinned_edge || get_margin(now) > 0s) return false;
+    const std::optional<Period> period =
+        find_period(identity_.get(), options_.feed, FeedUse::kLive, environment_.get_wall_time(*acceptance_time_));
+    return period && environment_.get_wall_time(now) >= period->end;
+  }
+
+  void end_window() {
+    suspension_.report_gap(poll_time_);
     if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
     is_refused_ = has_window_ended_ = true;
     send_final_report();

@@ -31,7 +31,6 @@ BUGS = {
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
-    "outage_after_window_end_is_billed": "only an edge tells a subscriber that its window has ended",
 }
 
 

@@ -1,7 +1,6 @@
 #include "roles/subscriber/delivery_reporter.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/relay/report_forwarder.h"
 #include "roles/subscriber/output_loss_counter.h"
@@ -192,7 +191,6 @@ TEST_F(DeliveryReporterTest, ASuspensionForALackOfRightsIsNoGap) {
   EXPECT_EQ(spans_[2].gap_packets + spans_[4].gap_packets, 0);
 }
 
-// Known issue: nothing tells the pauses of a sparse feed from those of a failing encoder.
 TEST_F(DeliveryReporterTest, ThePausesOfASparseFeedAreNoGaps) {
   run_for(500ms, false);
   merge_test_heartbeat(feed_, kEpoch, now_.time_since_epoch(), 0);
@@ -200,8 +198,21 @@ TEST_F(DeliveryReporterTest, ThePausesOfASparseFeedAreNoGaps) {
   run_for(200ms, false);
   reporter_.on_source_changed(now_, false);
   run_for(2s);
-  const bool has_venue_gap = std::ranges::count(list_states(), kVenue) > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_venue_gap), "has_venue_gap");
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering));
+}
+
+TEST_F(DeliveryReporterTest, ThePauseOfADenseFeedIsAGapFromItsLastRelease) {
+  const PacketRef packet = make_test_packet(kEpoch, 0, 0s);
+  const std::vector<const Packet*> frame(40, &*packet);
+  reporter_.on_release(now_, now_, frame, {});
+  run_for(500ms, false);
+  merge_test_heartbeat(feed_, kEpoch, now_.time_since_epoch(), 0);
+  reporter_.on_source_changed(now_, true);
+  run_for(200ms, false);
+  reporter_.on_source_changed(now_, false);
+  run_for(2s);
+  EXPECT_THAT(list_states(), ElementsAre(kStarting, kDelivering, kVenue, kDelivering));
+  EXPECT_EQ(spans_[2].end - spans_[2].start, 700ms);
 }
 
 TEST_F(DeliveryReporterTest, TheWaitForAnExactJoinIsTheVenuesUnlessPacketsWereMissed) {
