@@ -43,6 +43,23 @@ void LoopPool::add_loop(EventLoop& loop, LoopCallbacks callbacks) {
   main_loop_.post([](Instant) {});
 }
 
+void LoopPool::run_tasks(size_t count, absl::FunctionRef<void(size_t index)> task) {
+  if (count == 1) task(0);
+  if (count <= 1) return;
+  TaskGroup group{task, count};
+  Lock lock(mutex_);
+  task_groups_.push_back(&group);
+  const size_t previous_thread_count = threads_.size();
+  if (!threads_.empty()) add_helper_thread();
+  if (idle_helper_count_ > 0) {
+    // Unless the main thread is busy, a helper is the caller, so the pool has been busy for long enough.
+    const Duration timeout = busy_time_.value_or(kLongAgo) + kMaxBusyTime - read_monotonic_clock();
+    if (timeout <= 0s || previous_thread_count == 1) set_helper_timeout(std::max<Duration>(timeout, 1ns));
+  }
+  while (group.started_count < count) run_next_task(lock, group);
+  group_finished_.wait(lock, [&] { return group.finished_count == count; });
+}
+
 void LoopPool::run_main_thread() {
   pthread_setname_np(pthread_self(), "pool");
   options_.prepare_thread();
@@ -74,7 +91,8 @@ Instant LoopPool::poll_loops(Instant now) {
   main_loop_.set_batching_interval(max_input_wait);
   // A thread that has more to do at once is still busy.
   if (deadline <= read_monotonic_clock()) return deadline;
-  if (std::exchange(busy_time_, std::nullopt) && threads_.size() > 1 && !is_stopping_) set_helper_timeout(0s);
+  if (std::exchange(busy_time_, std::nullopt) && threads_.size() > 1 && task_groups_.empty() && !is_stopping_)
+    set_helper_timeout(0s);
   return deadline;
 }
 
@@ -95,23 +113,28 @@ void LoopPool::run_helper_thread() {
     }();
     Lock lock(mutex_);
     if (is_stopping_) return set_helper_timeout(1ns);
-    if (has_expired) run_overdue_loops(lock);
+    if (has_expired) run_overdue_work(lock);
     if (is_stopping_) return;
   }
 }
 
-void LoopPool::run_overdue_loops(Lock& lock) {
+// Loops come before tasks, because a task's own thread is running.
+void LoopPool::run_overdue_work(Lock& lock) {
   --idle_helper_count_;
-  while (busy_time_ && !is_stopping_) {
+  while ((busy_time_ || !task_groups_.empty()) && !is_stopping_) {
     const Instant now = read_monotonic_clock();
-    read_input_events(now);
-    Entry* const entry = find_ready_entry(now);
+    if (busy_time_) read_input_events(now);
+    Entry* const entry = busy_time_ ? find_ready_entry(now) : nullptr;
     if (entry != nullptr) entry->is_running = true;
     const bool needs_help = find_ready_entry(now) != nullptr;
     // The main thread may stay in one loop for long.
-    set_helper_timeout(needs_help ? kHelperInterval : kMaxBusyTime);
-    if (entry == nullptr) break;
+    set_helper_timeout(!task_groups_.empty() ? 1ns : needs_help ? kHelperInterval : kMaxBusyTime);
+    if (entry == nullptr && task_groups_.empty()) break;
     add_helper_thread();
+    if (entry == nullptr) {
+      run_next_task(lock, *task_groups_.front());
+      continue;
+    }
     run_loop(lock, *entry);
     // The main thread may have gone to sleep without this loop's deadline.
     if (!busy_time_) main_loop_.post([](Instant) {});
@@ -143,6 +166,15 @@ void LoopPool::run_loop(Lock& lock, Entry& entry) {
   entry.is_running = false;
 }
 
+void LoopPool::run_next_task(Lock& lock, TaskGroup& group) {
+  const size_t index = group.started_count++;
+  if (group.started_count == group.count) std::erase(task_groups_, &group);
+  lock.unlock();
+  group.task(index);
+  lock.lock();
+  if (++group.finished_count == group.count) group_finished_.notify_all();
+}
+
 void LoopPool::read_input_events(Instant now) {
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(input_epoll_.get(), events.data(), static_cast<int>(events.size()), 0);
@@ -161,9 +193,11 @@ LoopPool::Entry* LoopPool::find_ready_entry(Instant now) {
   return entry != entries_.end() && entry->get_ready_time() <= now ? &*entry : nullptr;
 }
 
-// Keeps one idle, as far as it could have a loop and a core.
+// Keeps one idle, as far as it could have a core, and a loop or a task.
 void LoopPool::add_helper_thread() {
-  if (idle_helper_count_ > 0 || threads_.size() >= std::min(options_.max_thread_count, entries_.size())) return;
+  size_t work_count = entries_.size();
+  for (const TaskGroup* group : task_groups_) work_count += group->count - 1;
+  if (idle_helper_count_ > 0 || threads_.size() >= std::min(options_.max_thread_count, work_count)) return;
   try {
     threads_.emplace_back([this] { run_helper_thread(); });
     ++idle_helper_count_;

@@ -1,6 +1,9 @@
 // Runs many event loops on as few threads as their load needs, so that they share wake-ups.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <condition_variable>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -36,6 +39,9 @@ class LoopPool {
 
   // Thread-safe. No other thread may run `loop` until its on_stop. The first call starts the pool's threads.
   void add_loop(EventLoop& loop, LoopCallbacks callbacks);
+  // Calls `task` once with each index below `count`, and returns when all calls have. The calling thread makes them in
+  // order, but the threads that a busy pool adds take those that it has not started.
+  void run_tasks(size_t count, absl::FunctionRef<void(size_t index)> task);
 
  private:
   struct Entry {
@@ -48,15 +54,22 @@ class LoopPool {
 
     Instant get_ready_time() const { return is_running ? kNever : std::min(deadline, input_time); }
   };
+  struct TaskGroup {
+    absl::FunctionRef<void(size_t index)> task;
+    size_t count = 0;
+    size_t started_count = 0;
+    size_t finished_count = 0;
+  };
   using Lock = std::unique_lock<std::mutex>;
 
   void run_main_thread();
   Instant poll_loops(Instant now);
   void check_running_main_thread();
   void run_helper_thread();
-  void run_overdue_loops(Lock& lock);
-  // Unlocks `lock` meanwhile.
+  void run_overdue_work(Lock& lock);
+  // Both unlock `lock` meanwhile.
   void run_loop(Lock& lock, Entry& entry);
+  void run_next_task(Lock& lock, TaskGroup& group);
   // The rest needs mutex_.
   void read_input_events(Instant now);
   void watch_input(Entry& entry, int operation) const;
@@ -73,6 +86,8 @@ class LoopPool {
   std::mutex helper_timer_mutex_;  // Held by the one helper thread that waits for the timer.
   std::mutex mutex_;               // Guards all below.
   std::list<Entry> entries_;
+  std::vector<TaskGroup*> task_groups_;  // Those with a task that has not started.
+  std::condition_variable group_finished_;
   size_t idle_helper_count_ = 0;
   std::optional<Instant> busy_time_;  // Since when the main thread has been running loops.
   bool is_stopping_ = false;

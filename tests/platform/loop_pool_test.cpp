@@ -97,6 +97,69 @@ TEST(LoopPoolTest, LoopsThatDoNotReturnDelayNoOtherLoop) {
   for (PooledLoop& pooled : loops) pooled.stop_and_wait();
 }
 
+// Each task returns only once all have started.
+void expect_concurrent_tasks(LoopPool& pool, size_t count) {
+  std::mutex mutex;
+  std::condition_variable has_started;
+  std::multiset<size_t> indexes;
+  std::atomic<size_t> finished_count = 0;
+  pool.run_tasks(count, [&](size_t index) {
+    std::unique_lock lock(mutex);
+    indexes.insert(index);
+    has_started.notify_all();
+    EXPECT_TRUE(has_started.wait_for(lock, kTimeout, [&] { return indexes.size() == count; }));
+    ++finished_count;
+  });
+  EXPECT_EQ(finished_count, count);
+  for (size_t index = 0; index < count; ++index) EXPECT_EQ(indexes.count(index), 1);
+}
+
+TEST(LoopPoolTest, TheTasksOfASingleLoopUseEveryThread) {
+  constexpr size_t kThreadCount = 4;
+  LoopPool pool({.max_thread_count = kThreadCount});
+  PooledLoop pooled;
+  pooled.join_pool(pool);
+  for (int round = 0; round < 5; ++round) {
+    std::latch is_done(1);
+    pooled.loop.post([&](Instant) {
+      expect_concurrent_tasks(pool, kThreadCount);
+      expect_concurrent_tasks(pool, kThreadCount);
+      is_done.count_down();
+    });
+    is_done.wait();
+  }
+  pooled.stop_and_wait();
+}
+
+TEST(LoopPoolTest, ALoopOnAHelperThreadGetsHelpWithItsTasksAfterTheMainThreadHasFinished) {
+  LoopPool pool({.max_thread_count = 4});
+  std::deque<PooledLoop> loops(2);
+  for (PooledLoop& pooled : loops) pooled.join_pool(pool);
+  std::latch has_first_started(1);
+  std::latch has_second_started(1);
+  std::latch is_done(1);
+  loops[0].loop.post([&](Instant) {
+    has_first_started.count_down();
+    has_second_started.wait();
+  });
+  has_first_started.wait();
+  loops[1].loop.post([&](Instant) {
+    has_second_started.count_down();
+    std::this_thread::sleep_for(5 * LoopPool::kMaxBusyTime);
+    expect_concurrent_tasks(pool, 3);
+    is_done.count_down();
+  });
+  is_done.wait();
+  for (PooledLoop& pooled : loops) pooled.stop_and_wait();
+}
+
+TEST(LoopPoolTest, APoolWithoutThreadsRunsTasksInOrder) {
+  LoopPool pool({.max_thread_count = 4});
+  std::vector<size_t> indexes;
+  for (const size_t count : {0, 1, 3}) pool.run_tasks(count, [&](size_t index) { indexes.push_back(index); });
+  EXPECT_EQ(indexes, (std::vector<size_t>{0, 0, 1, 2}));
+}
+
 TEST(LoopPoolTest, AnOverloadedPoolRunsEveryLoopAndNoneOnTwoThreadsAtOnce) {
   constexpr int kLoopCount = 8;
   constexpr int kIterationCount = 20;

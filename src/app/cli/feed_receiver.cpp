@@ -250,19 +250,25 @@ void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Pac
     return byte_count;
   };
   if (std::exchange(awaits_first_release_, false)) start_releases(now, packets.front()->get_header().epoch);
-  absl::InlinedVector<std::span<const Packet* const>, 4> unread_parts;
-  bool has_had_receiver = false;
-  for (Entry& entry : entries_) {
-    const DeliveryCounters& counters = entry.destination->get_counters();
-    const uint64_t previous_count = counters.unread_packets;
-    if (entry.destination->has_failed()) {
+  absl::InlinedVector<std::span<const Packet* const>, 4> unread_parts(entries_.size());
+  // One thread cannot decrypt and write a keyframe for dozens of outputs within the tolerance of its slot.
+  pool_.run_tasks(entries_.size(), [&](size_t index) {
+    Entry& entry = entries_[index];
+    Destination& destination = *entry.destination;
+    const uint64_t previous_count = destination.get_counters().unread_packets;
+    if (destination.has_failed()) {
       entry.skipped_packets += packets.size();
       entry.skipped_bytes += count_bytes(packets);
     }
-    const std::span<const Packet* const> part = entry.destination->release_packets(now, deadline, packets, key);
-    unread_parts.push_back(part.first(std::min<size_t>(counters.unread_packets - previous_count, part.size())));
-    has_had_receiver |= counters.released_packets + counters.unwritten_packets > 0;
-  }
+    const std::span<const Packet* const> part = destination.release_packets(now, deadline, packets, key);
+    unread_parts[index] =
+        part.first(std::min<size_t>(destination.get_counters().unread_packets - previous_count, part.size()));
+    if (!part.empty() && !destination.has_ended()) destination.get_delivery().write_timely_packets(now);
+  });
+  const bool has_had_receiver = std::ranges::any_of(entries_, [](const Entry& entry) {
+    const DeliveryCounters& counters = entry.destination->get_counters();
+    return counters.released_packets + counters.unwritten_packets > 0;
+  });
   auto unread_part = unread_parts.begin();
   for (Entry& entry : entries_) {
     const std::span<const Packet* const> part = *unread_part++;

@@ -48,7 +48,8 @@ struct FeedResources {
 
 // "The feed's thread" is the one that runs its event loop. From the acceptance to the end, that is one of a pool's.
 // Before and after, the feed has a thread of its own, for its first handshakes and for outputs that block as they
-// finish. Its owner makes one call at a time.
+// finish. During a release, the pool's other threads may each serve one destination for it. Its owner makes one call at
+// a time.
 class FeedReceiver final : private SubscriberListener {
  public:
   struct Options {

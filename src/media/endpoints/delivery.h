@@ -48,6 +48,8 @@ class Delivery final : public ReleaseListener {
 
   // Writes the released packets. Call it after any of the callbacks and at the deadline that it returns.
   Instant poll(Instant now);
+  // The part of poll that writes.
+  void write_timely_packets(Instant now);
   // Settles every queued packet, so that the next event follows them in stream order.
   void flush_queue(Instant now);
   // Flushes the queue, finishes the output unless it has failed, and then writes the delivery record.
@@ -83,7 +85,6 @@ class Delivery final : public ReleaseListener {
   void report_epoch_change(JoinFlags flags);
   void update_connection(Instant now);
   void set_connected(bool is_connected);
-  void write_timely_packets(Instant now);
   void write_packets(Instant now);
   Result<size_t> write_queue(Instant now);
   void update_dropped_count(Instant now);
