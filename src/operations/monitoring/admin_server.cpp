@@ -12,6 +12,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "core/base/loopback.h"
 #include "core/security/protocol_version.h"
 #include "core/security/software_version.h"
 #include "operations/monitoring/dashboard_assets.h"
@@ -64,12 +65,6 @@ MHD_Response* create_reply(Response& response) {
   return MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kStreamBlockBytes, read_stream,
                                            new BodyStream{std::move(response.read_body)},
                                            [](void* stream) { delete static_cast<BodyStream*>(stream); });
-}
-
-bool is_loopback(const SocketAddress& address) {
-  const NativeAddress native = NativeAddress::from_address(address);
-  return address.is_ipv4() ? ntohl(native.ipv4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET
-                           : IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr);
 }
 
 // A web page whose DNS name has been pointed at loopback can read this server through a browser, but only under that
