@@ -13,4 +13,5 @@ Without matching digests it erases none of that. Archives list these packets as 
 
 **Cost.** What a standby records within 30 s of the command is withheld until `--resume`. A deletion without `--to` reads up to 1,024 packets of each of four epochs, and its order has their digests.
 
-**Still open.** Packets that no archive had yet at the command have no digests, so `--resume` serves their copies. That was 9 to 12 packets, or 0.15 s.
+**Fixed later.** Packets that no archive had yet at the command had no digests, so `--resume` served their copies: 9 to 12 packets, or 0.15 s. If their publisher is connected, `delete` now waits for them
+and reads them too, for up to `--timeout`. Test: `DeletionOfALiveFeed.ErasesTheLaterCopiesOfPacketsThatNoArchiveHadAtTheCommand`. Their timestamps would need no wait, but locate a copy only within the inputs' jitter.

@@ -112,9 +112,14 @@ BorderReader::BorderReader(const DeletionPlan& plan)
   if (!plan.order.hold || plan.order.hold->epoch) return;
   for (size_t index = 0; index < plan.order.ranges.size(); ++index) {
     const auto& [epoch, range] = plan.order.ranges[index];
-    const RangeSet packets = plan.epochs.at({feed_, epoch}).held.get_intersection({range});
+    const MergedEpoch& merged = plan.epochs.at({feed_, epoch});
+    const RangeSet packets = merged.held.get_intersection({range});
     if (has_border(plan.order, index, true)) scans_.push_back({epoch, packets, true, WallTime::min()});
-    if (has_border(plan.order, index, false)) scans_.push_back({epoch, packets, false, WallTime::max()});
+    if (!has_border(plan.order, index, false)) continue;
+    scans_.push_back({epoch, packets, false, WallTime::max()});
+    // The last erased packets of a live feed are still on their way to the archives.
+    if (merged.has_recent_offer)
+      scans_.push_back({epoch, merged.get_unstored_tail().get_intersection({range}), false, WallTime::max()});
   }
 }
 

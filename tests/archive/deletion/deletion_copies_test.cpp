@@ -277,6 +277,33 @@ TEST_P(OpenDeletionOfLaterCopies, ErasesOnlyTheCopiesOfErasedPackets) {
             GetParam().has_from ? "0-99 200-399" : "200-399");
 }
 
+TEST(DeletionOfALiveFeed, ErasesTheLaterCopiesOfPacketsThatNoArchiveHadAtTheCommand) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111);
+  main.start();
+  cluster.run_for(1s);
+  const WallTime start_time = main.get_time();
+  for (uint64_t index = 0; index < 200; ++index) {
+    main.has_live_path = index < 180;
+    main.publish({0, index});
+    cluster.run_for(kPacketInterval);
+  }
+  ASSERT_FALSE(cluster.delete_packets({kFeed}).error);
+  main.stop();
+  cluster.run_for(start_time + 12s - main.get_time());
+  standby.is_accepted = standby.has_live_path = false;
+  standby.start();
+  standby.get_record().role = EpochRole::kStandby;
+  for (uint64_t index = 0; index < 400; ++index) {
+    standby.publish({0, index});
+    cluster.run_for(kPacketInterval);
+  }
+  standby.stop();
+  EXPECT_TRUE(resume_deletions(cluster).open_problems.empty());
+  EXPECT_EQ(replay_payloads(cluster, {.feed = kFeed, .epoch = standby.epoch}).format_runs(), "200-399");
+}
+
 // The copies are 60,000 packets apart, which is more than a replay compares. The epochs' mean rates are far lower.
 TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
   constexpr uint64_t kBatchSize = 40;
