@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/replay/chain_selection.h"
+
 namespace feedrelay {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr Duration kListInterval = 300ms;
 constexpr Duration kMaxGrowthWait = 5s;
 // A publisher that stopped this recently may be restarting, and is then about to report the end of its last epoch.
 constexpr Duration kMaxRestartTime = 10s;
+// A publisher that has started tells the archives of its first input within this time.
+constexpr Duration kMaxStartTime = 2s;
 // For archives whose replies are not needed for vouching. Longer than a handshake and a listing across an ocean.
 constexpr Duration kMaxReplyWait = 3s;
 
@@ -131,13 +135,25 @@ void RecordingSurvey::update_listing(Instant now) {
     newest_listing_.next_rights_start = period.next_start;
   }
   Listing& listing = newest_listing_;
-  const bool awaits_growth = may_settle(now, listing);
+  const std::optional<Duration> time_left = measure_time_left(now, listing);
+  const bool awaits_growth = may_settle(now, listing) || (time_left > -kMaxStartTime && time_left < timeout_ - waited);
   const bool awaits_replies =
       waited < kMaxReplyWait &&
       (((purpose_ == SurveyPurpose::kDeletion || listing.lacks_known_packets) && replies_.size() < archives_.size()) ||
        lacks_recent_offer());
-  if (waited >= timeout_ || (listing.problems.empty() && !awaits_growth && !awaits_replies))
-    listing_ = std::move(listing);
+  if (waited < timeout_ && (!listing.problems.empty() || awaits_growth || awaits_replies)) return;
+  if (time_left > 0s && !listing.is_still_growing)
+    listing.doubts.emplace_back("the time range ends in the future, and a publisher may start before then");
+  listing_ = std::move(listing);
+}
+
+// Until the end of a replay's time range. Empty if no further epoch can add to the selection.
+std::optional<Duration> RecordingSurvey::measure_time_left(Instant now, const Listing& listing) const {
+  const auto has_passed_end = [&](const RecordedEpoch& epoch) { return epoch.last_timestamp >= selection_.to; };
+  if (purpose_ != SurveyPurpose::kReplay || !selection_.to || names_packets(selection_) || listing.rights_end ||
+      std::ranges::any_of(listing.epochs, has_passed_end))
+    return {};
+  return *selection_.to - estimate_wall_time(now);
 }
 
 // Only an offer from after the survey's start tells a deletion all that a connected publisher has published before it.

@@ -58,6 +58,7 @@ class RecordingSurvey {
   void add_reply_part(Instant now, SurveyedArchive& archive, ListReply part);
   GrantedPeriod select_period();
   void update_listing(Instant now);
+  std::optional<Duration> measure_time_left(Instant now, const Listing& listing) const;
   bool lacks_recent_offer() const;
   bool may_settle(Instant now, const Listing& listing) const;
 

@@ -26,8 +26,9 @@ class ReplayCompleteness : public testing::Test {
   static void set_connected(TestPublisher& publisher, bool is_connected) {
     publisher.is_accepted = publisher.has_live_path = publisher.has_bulk_path = is_connected;
   }
-  void restart_archives() {
+  void restart_archives(Duration downtime = 0s) {
     for (const size_t index : {0U, 1U}) cluster_.kill_archive(index, true);
+    if (downtime > 0s) cluster_.run_for(downtime);
     for (const size_t index : {0U, 1U}) cluster_.start_archive(index);
   }
   void expect_replay(const Selection& selection, bool is_complete, std::string_view runs) {
@@ -52,7 +53,7 @@ TEST_F(ReplayCompleteness, ARangeThatEndsInTheSpoolOfAPublisherThatIsCutOffIsInc
   expect_replay({kFeed, times_[50], times_[150]}, true, "50-149");
   set_connected(main_, true);
   main_.stop();
-  restart_archives();
+  restart_archives(1h);
   expect_replay({kFeed, times_[100], times_.back() + 1h}, true, "100-1199");
 }
 
@@ -157,6 +158,7 @@ TEST_F(ReplayCompleteness, AnOperatorEndsTheDoubtAboutAReplacedHostThatNeverRetu
   cluster_.run_for(2s);
   publish({&standby_}, 200);
   standby_.stop();
+  cluster_.run_for(1min);
   const Selection selection{kFeed, times_[400] - 1min, times_.back() + 1min};
   expect_replay({kFeed, times_[400], times_.back()}, true, "400-598");
   expect_replay(selection, false, "400-599");
@@ -290,6 +292,30 @@ TEST_F(ReplayCompleteness, TheClockOfTheClientDoesNotMatter) {
   const WallTime end_time = main_.get_time() + 8s;
   EXPECT_TRUE(replay_payloads(cluster_, {kFeed, {}, end_time}, {{}, {}, {"*"}}, 30s).is_complete());
   EXPECT_GT(main_.get_time(), end_time);
+}
+
+TEST_F(ReplayCompleteness, AnEndBeyondTheTimeoutIsIncompleteWithoutAPublisher) {
+  publish(200);
+  main_.stop();
+  expect_replay({kFeed, {}, main_.get_time() + 1min}, false, "0-199");
+  expect_replay({kFeed, {}, main_.get_time() + 1min, main_.epoch}, true, "0-199");
+}
+
+TEST_F(ReplayCompleteness, AFutureEndIncludesAPublisherThatStartsJustBeforeIt) {
+  publish(200);
+  main_.stop();
+  const WallTime end_time = main_.get_time() + 6s;
+  PayloadRecord replay;
+  const auto is_finished = [&] {
+    if (!main_.is_running() && main_.get_time() > end_time - 100ms) {
+      main_.start();
+      main_.publish({0, 200});
+    }
+    return replay.result.has_value();
+  };
+  cluster_.run_replay(replay, is_finished, {{kFeed, {}, end_time}}, {{}, {}, {"*"}});
+  EXPECT_TRUE(replay.is_complete()) << testing::PrintToString(replay.result->problems);
+  EXPECT_EQ(replay.format_runs(), "0-200");
 }
 
 TEST_F(ReplayCompleteness, TheNextPublisherOfASpoolEndsTheEpochOfAKilledOne) {

@@ -71,6 +71,7 @@ TEST_F(Replay, ARangeThatEndsAfterThePublisherHasLeftIsComplete) {
   cluster_.run_for(2s);
   cluster_.saver->close();
   cluster_.kill_publisher();
+  cluster_.archive_time = get_recorded_timestamp(1'001'000);
   expect_complete({.feed = kFeed, .to = get_recorded_timestamp(1'000'000)}, cluster_.published);
 }
 

@@ -75,6 +75,9 @@ class SelectionModel {
   }
 
   void check_clip(Selection selection) {
+    // A range that ends in the future is incomplete.
+    const WallTime now = kTestStartWallTime + cluster_.network.get_time().time_since_epoch();
+    if (selection.to > now) cluster_.run_for(*selection.to - now);
     const PayloadRecord clip = replay_payloads(cluster_, selection);
     const Indexes indexes = list_indexes(clip);
     SCOPED_TRACE(describe_selection(selection) + "the clip has " + clip.format_runs());
