@@ -20,3 +20,5 @@ An earlier independent test (model-run) saw replays lack up to 351 payloads at a
 Each hole ended where the successor bound its input port, so no publisher had received those payloads.
 
 **Since [the chain](../replay-chain.md) replaced the merger.** Content removes no packet of the chain, so the replay equals what aired. `ReplayCompleteness.AnInputThatIsRewoundAtAHandoverIsReplayedAsItAired`.
+
+**The live feed** has the same limit up to 30 s: the successor's input and the ingests' anchors are the same for a rewound input and for a later copy, so the repeated part does not air.

@@ -24,4 +24,8 @@ The log cannot replace a packet, so a PAT whose keyframe flag is undecided goes 
 A publisher's first second: [bug-first-second-lost-at-sigkill.md](first-second-lost-at-sigkill.md).
 
 **Still open.** The input that waits for a due change of encoder, or for the later leg of a merge, is not written ahead
-(`InputSwitcherTest.ReservesThePacketsThatWaitForASwitch` is expected to fail). The lead is lost if the standby's spool is lost with it.
+(`InputSwitcherTest.ReservesThePacketsThatWaitForASwitch` is expected to fail). Neither has a sequence number yet, so it could only go into a tentative epoch. That design was not built.
+Each such epoch costs a synced write of the epoch records, and a merge of lossy legs starts a wait many times a second. One lasting epoch would bring decided packets back after a SIGKILL, and those
+of a backup encoder would be `pending` alternates, with status 4. The loss is at most 0.5 s, directly before the publisher's downtime.
+
+The lead is lost if the standby's spool is lost with it.

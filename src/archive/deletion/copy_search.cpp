@@ -9,6 +9,10 @@ using Step = ReplayAssembler::Step;
 
 constexpr uint64_t kUnlimitedCount = uint64_t{1} << 60;
 
+bool has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) {
+  return part.side && timestamp < part.side->takeover_time;
+}
+
 }  // namespace
 
 CopySearch::CopySearch(RecordingSurvey& survey, Duration timeout, const Selection& selection, const DeletionPlan& plan)
@@ -114,13 +118,6 @@ bool CopySearch::has_covered_span() const {
     }
     return has_start && has_end;
   });
-}
-
-bool CopySearch::has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const {
-  const std::vector<ChainSegment>& segments = selection_.get_chain().segments;
-  const auto parent = std::ranges::find(segments, part.stream.epoch, &ChainSegment::epoch);
-  return part.side && segments.end() - parent > 1 && part.side->packets.begin == parent->packets.end &&
-         timestamp < std::next(parent)->takeover_time;
 }
 
 // An erased packet takes its copies with it. So does one that a replaced publisher stamped before the takeover,

@@ -53,7 +53,6 @@ class CopySearch {
   RangeSet find_candidates(const MergedEpoch& epoch) const;
   void add_step(const ReplayAssembler::Step& step);
   bool has_covered_span() const;
-  bool has_aired_before_takeover(const ReplayPart& part, WallTime timestamp) const;
   void mark_copies();
   // Erases the packets that meet `predicate`, and those between two of them.
   void add_ranges(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate);

@@ -57,8 +57,7 @@ class ChainBuilder {
       if (!follows_parent && node.segment.join == EpochJoin::kExact) node.segment.join = EpochJoin::kEstimated;
       if (node.segment.join == EpochJoin::kExact) {
         node.segment.lag = get_lag(node);
-        node.segment.takeover_time = get_takeover_time(node) - timeline_.get_shift(node.id) +
-                                     timeline_.get_clock_shift(node.id) - timeline_.get_clock_shift(previous->id);
+        node.segment.takeover_time = get_parent_takeover_time(node);
       }
       // An empty segment passes its join on to the packets that follow.
       if (node.segment.join == EpochJoin::kExact && is_segment_empty(*previous)) {
@@ -66,6 +65,7 @@ class ChainBuilder {
         node.segment.lag = node.segment.join == EpochJoin::kExact ? node.segment.lag + previous->segment.lag : 0s;
       }
       node.segment.is_join_unrecorded = previous != nullptr && is_join_unrecorded(*previous, node);
+      if (previous != nullptr) note_join(*previous, node);
       chain_.segments.push_back(node.segment);
       previous = &node;
     }
@@ -103,6 +103,27 @@ class ChainBuilder {
     const std::optional<EpochCut>& cut = child.epoch->knowledge.air_time.get_cut();
     return std::max(cut ? cut->takeover_time + timeline_.get_shift(child.id) : WallTime{},
                     timeline_.get_link_time(child.id));
+  }
+
+  // The same by the parent's clock.
+  WallTime get_parent_takeover_time(const Node& child) const {
+    return get_takeover_time(child) - timeline_.get_shift(child.id) + timeline_.get_clock_shift(child.id) -
+           timeline_.get_clock_shift(child.link->parent->epoch);
+  }
+
+  // A replaced publisher becomes the standby, whose copy is then as much earlier as the successor's was later.
+  void note_join(const Node& previous, const Node& node) {
+    const std::optional<EpochMarks>& marks = node.epoch->knowledge.marks;
+    if (node.segment.join != EpochJoin::kExact) {
+      standby_leads_[node.segment.start_time] = {};
+    } else if (marks && marks->predecessor != previous.id) {
+      standby_leads_[previous.segment.end_time] = std::max(node.segment.lag, Duration{});
+    }
+  }
+
+  Duration find_standby_lead(WallTime time) const {
+    const auto next = standby_leads_.upper_bound(time);
+    return next != standby_leads_.begin() ? std::prev(next)->second : Duration{};
   }
 
   // The epochs of one spool have the same input, and so no copies of each other's packets.
@@ -234,6 +255,7 @@ class ChainBuilder {
       if (child.link->join == EpochJoin::kExact) {
         side.relation = StreamRelation::kSame;
         side.offset = get_lag(child);
+        side.takeover_time = get_parent_takeover_time(child);
       }
       // An ingest accepts the replaced publisher until it hears of the takeover.
       set_air_time(node,
@@ -247,7 +269,12 @@ class ChainBuilder {
   void add_unlinked_epoch(const Node& node) {
     SideRange& side = add_side_range(node, kAllSequences);
     const std::optional<EpochMarks>& marks = node.epoch->knowledge.marks;
-    if (marks && marks->is_same_stream) side.relation = StreamRelation::kSame;
+    if (marks && marks->is_same_stream) {
+      side.relation = StreamRelation::kSame;
+    } else if (side.role == EpochRole::kStandby) {
+      // No payload can match before the active publisher has reached the start of an earlier copy.
+      side.offset = find_standby_lead(timeline_.get_start_time(node.id));
+    }
     if (side.role == EpochRole::kRefused || side.role == EpochRole::kUnknown)
       side.refused_time = shift_ranges(clip_ranges(air_time_, get_times(node)), -timeline_.get_shift(node.id));
   }
@@ -266,8 +293,9 @@ class ChainBuilder {
   }
 
   const EpochTimeline& timeline_;
-  std::vector<Node> nodes_;  // By rank.
-  RangeSet air_time_;        // Of all epochs, on the common axis.
+  std::vector<Node> nodes_;                     // By rank.
+  RangeSet air_time_;                           // Of all epochs, on the common axis.
+  std::map<WallTime, Duration> standby_leads_;  // Each applies from its time on.
   EpochChain chain_;
 };
 

@@ -33,6 +33,7 @@ struct SideRange {
   EpochRole role = EpochRole::kUnknown;
   StreamRelation relation = StreamRelation::kUnknown;
   Duration offset{};                           // The chain's time of a payload minus this range's, by an exact link.
+  std::optional<WallTime> takeover_time;       // Of a replaced epoch's tail, as in the successor's ChainSegment.
   std::optional<StreamPosition> exact_parent;  // Of a segment that a rival has displaced, by an exact link.
   // Its spool has recorded the packets before this position first, so it fills no break between them.
   std::optional<StreamPosition> predecessor_end;

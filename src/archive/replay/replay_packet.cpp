@@ -35,6 +35,8 @@ PayloadKind classify_ts_packets(Bytes payload, size_t packet_size) {
 }
 
 constexpr int kContinuityModulus = 16;
+constexpr uint64_t kPcrModulus = uint64_t{300} << 33;
+constexpr double kPcrTicksPerSecond = 27e6;
 
 std::optional<size_t> count_continuity_errors(ReplayPackets packets) {
   std::map<uint16_t, uint8_t> counters;  // By PID.
@@ -54,7 +56,29 @@ std::optional<size_t> count_continuity_errors(ReplayPackets packets) {
   return error_count;
 }
 
+// The first one that has a PCR, and `pid` if that is set.
+std::optional<TsPacket> find_pcr_packet(const ReplayPacket& packet, std::optional<uint16_t> pid) {
+  const Bytes payload = packet.record.payload;
+  if (packet.kind == PayloadKind::kOpaque || payload.size() % kTsPacketBytes != 0) return {};
+  for (size_t offset = 0; offset < payload.size(); offset += kTsPacketBytes) {
+    const std::optional<TsPacket> parsed = TsPacket::parse(payload.subspan(offset, kTsPacketBytes));
+    if (parsed && parsed->pcr && parsed->pid == pid.value_or(parsed->pid)) return parsed;
+  }
+  return {};
+}
+
 }  // namespace
+
+std::optional<Duration> measure_pcr_step(ReplayPackets earlier, ReplayPackets later) {
+  std::optional<TsPacket> first;
+  for (size_t index = 0; index < later.size() && !first; ++index) first = find_pcr_packet(later[index], {});
+  std::optional<TsPacket> last;
+  for (size_t end = earlier.size(); first && end > 0 && !last; --end)
+    last = find_pcr_packet(earlier[end - 1], first->pid);
+  if (!last) return {};
+  const uint64_t tick_count = (*first->pcr + kPcrModulus - *last->pcr % kPcrModulus) % kPcrModulus;
+  return from_seconds(static_cast<double>(tick_count) / kPcrTicksPerSecond);
+}
 
 std::optional<size_t> count_input_losses(ReplayPackets packets) {
   const auto is_numbered = [](const ReplayPacket& packet) { return packet.record.rtp_step > 0; };

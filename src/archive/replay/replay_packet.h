@@ -49,5 +49,8 @@ using ReplayPackets = std::span<const ReplayPacket>;
 // How often the input of `packets` has lost datagrams, by RTP sequence numbers or else by the continuity counters of
 // MPEG-TS. Empty if they have neither. All packets are classified.
 std::optional<size_t> count_input_losses(ReplayPackets packets);
+// From the last PCR of the same PID in `earlier` to the first PCR in `later`, modulo the PCR's period. Empty if either
+// has none. All packets are classified.
+std::optional<Duration> measure_pcr_step(ReplayPackets earlier, ReplayPackets later);
 
 }  // namespace feedrelay

@@ -219,6 +219,20 @@ class Placer {
            (std::ranges::lower_bound(packets, time - offset, {}, &ReplayPacket::time) - packets.begin());
   }
 
+  // The chain's time of the first packet of a standby's earlier copy, which needs no common payload. It follows from
+  // the PCRs before the break at `chain_index`, or else from the last takeover. Empty unless the copy is that much
+  // earlier.
+  std::optional<WallTime> find_lead_start(size_t chain_index) const {
+    if (result_.state.has_many_conflicts || input_.range.role != EpochRole::kStandby) return {};
+    size_t begin = chain_index;
+    while (begin > 0 && (begin == chain_index || !alignment_input_.has_break(begin))) --begin;
+    const std::optional<Duration> step = measure_pcr_step(chain_.subspan(begin, chain_index - begin), side_);
+    const Duration lead =
+        step ? alignment_input_.get_previous_time(chain_index) + *step - side_.front().time : input_.range.offset;
+    const bool is_earlier = step != 0s && lead > kMaxPause && lead <= kMaxInputLag + kMaxPause;
+    return is_earlier ? std::optional(estimate_time(0, lead)) : std::nullopt;
+  }
+
   void fill_break(size_t chain_index, Filling& filling) {
     const AlignedInterval& interval = filling.interval;
     if (filling.next_index == interval.side_end || chain_index <= input_.predecessor_index) return;
@@ -231,15 +245,18 @@ class Placer {
     const Duration max_offset = find_extreme_offset(interval.side_end, true).value_or(filling.end_offset);
     size_t begin = is_start_joined ? filling.next_index : find_side_index(start_time + 1ns, min_offset, filling);
     size_t end = is_end_joined ? interval.side_end : find_side_index(end_time, max_offset, filling);
-    if (begin >= end && !is_start_joined && !is_end_joined) return;
+    const bool is_at_range_start = filling.next_index == 0 && !input_.state.has_started && !interval.is_start_aligned;
+    const std::optional<WallTime> lead_start = is_at_range_start ? find_lead_start(chain_index) : std::nullopt;
+    if (lead_start >= end_time && !is_end_joined) return;
+    const bool is_lead = lead_start > start_time - kMaxPause;
+    if (begin >= end && !is_start_joined && !is_end_joined && !is_lead) return;
 
     // The offset may be that of another publisher than the one next to the break, so the clocks count too.
-    const bool is_at_range_start = filling.next_index == 0 && !input_.state.has_started && !interval.is_start_aligned;
     const std::optional<size_t> byte_begin = is_start_joined ? std::nullopt : find_byte_position(chain_index, false);
     if (byte_begin) {
       begin = std::clamp(*byte_begin, filling.next_index, interval.side_end);
-    } else if (is_at_range_start &&
-               estimate_time(0, std::max(filling.start_offset, Duration{})) > start_time - get_max_overlap()) {
+    } else if (is_lead || (is_at_range_start && estimate_time(0, std::max(filling.start_offset, Duration{})) >
+                                                    start_time - get_max_overlap())) {
       begin = 0;
     } else if (!is_start_joined && !is_previous_anchored(chain_index)) {
       begin = end_time - start_time > kMaxPause || is_end_joined ? find_entry_point(begin, end) : end;

@@ -263,11 +263,15 @@ void StandbyMonitor::review_dropouts(Instant now, const InputHistory& history, I
   if (!is_final && now < dropout_review_time_ + kAlignmentInterval) return;
   dropout_review_time_ = now;
   const Duration timeout = get_standby_timeout(delay);
-  // Without further input there is no takeover, which would record a lead.
+  // Without further input there is no takeover, which would record a lead, and the active publisher does not reach it.
   const bool has_input_ended = is_final || now > aligner_.get_content_time() + kInputTimeout;
+  const bool has_feed_ended =
+      active_ && (active_->is_finished() ||
+                  (!checkpoints_.empty() &&
+                   view_time_ > std::max(active_->content_time, checkpoints_.back().time) + kInputTimeout));
   if (aligner_.detect_dropout(history, is_final ? now : now - timeout, saved_time) ||
       (is_final && aligner_.has_unmatched_input(history, saved_time)) ||
-      (has_input_ended && active_ && active_->is_finished() && has_input_begun_separately() &&
+      (has_input_ended && has_feed_ended && has_input_begun_separately() &&
        aligner_.has_possible_lead(history, saved_time)))
     recording_end_time_ = std::max(recording_end_time_, now + timeout);
 }

@@ -1,6 +1,8 @@
 // The lag of a successor's copy separates two segments in time, although the stream is continuous.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "tests/archive/test_assembly.h"
 
 namespace feedrelay {
@@ -28,8 +30,10 @@ std::vector<uint64_t> assemble_join(uint64_t first_child_number) {
 
 TEST(ExactJoin, TheLagOfTheSuccessorIsNoBreakToFill) {
   const std::vector<uint64_t> numbers = assemble_join(10);
-  EXPECT_TRUE(std::ranges::is_sorted(numbers));
-  EXPECT_EQ(numbers.size(), 20U);
+  std::vector<uint64_t> expected(35);
+  std::iota(expected.begin(), expected.begin() + 20, 0);
+  std::iota(expected.begin() + 20, expected.end(), 25);
+  EXPECT_EQ(numbers, expected);
 }
 
 TEST(ExactJoin, APauseBeyondThatLagIsFilled) {

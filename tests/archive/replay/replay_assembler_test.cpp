@@ -267,6 +267,38 @@ TEST(ReplayAssembler, AFillOfAnotherFormatStartsAfterTheChainsLastBytes) {
   EXPECT_EQ(assemble("W&XY&Z"), "abcdefWXYZ");
 }
 
+// The successor's copy is 6 s later, and it ends before the restarted publisher's first payload.
+TEST(ReplayAssembler, ReturnsTheLeadOfAReplacedPublisherThatItsSuccessorHasNotReached) {
+  std::vector recordings{record_input({"abcd", 0s, 500ms}), record_input({"efg", 8s, 500ms}),
+                         record_input({"ijklmnopqrst", 4s, 500ms})};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, 4, EpochJoin::kExact, 6s);
+  recordings[2].marks.role = EpochRole::kStandby;
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdefgijklmnopqrst");
+  recordings.push_back(record_input({"stuv", 9s, 500ms}));
+  recordings[3].link_to_parent(1, 3, EpochJoin::kNewStream);
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdefgijklmnopqrstuv");
+}
+
+TEST(ReplayAssembler, ALeadFillsNoEarlierPause) {
+  std::vector recordings{record_input({"abcd", 0s, 500ms}), record_input({"e   ij", 8s, 500ms}),
+                         record_input({"lmnopqrstuvw", 5500ms, 500ms}), record_input({"vwxy", 10500ms, 500ms})};
+  recordings[0].link_as_root();
+  recordings[1].link_to_parent(0, 4, EpochJoin::kExact, 6s);
+  recordings[2].marks.role = EpochRole::kStandby;
+  recordings[3].link_to_parent(1, 3, EpochJoin::kNewStream);
+  EXPECT_ASSEMBLY(assemble_recordings(recordings), "abcdeijlmnopqrstuvwxy");
+}
+
+TEST(ReplayAssembler, ReturnsAStandbysLeadWhosePcrFollowsTheChains) {
+  const auto assemble = [](const std::string& side) {
+    return decode_ts_packets(
+        assemble_unlinked({{"abcdefgh", 0s, 500ms}, {side, 1s, 500ms}}, EpochRole::kStandby, encode_ts_packet));
+  };
+  EXPECT_EQ(assemble("mnopq"), "abcdefghmnopq");
+  EXPECT_EQ(assemble("MNOPQ"), "abcdefgh");
+}
+
 TEST(ReplayAssembler, AnOverlapOfAFewBytesIsACut) {
   const Assembly assembly = assemble_takeover({"a&bc&d"}, 1, {"d&ef&g", 500ms}, EpochJoin::kNewStream);
   EXPECT_ASSEMBLY(assembly, "abcddefg");

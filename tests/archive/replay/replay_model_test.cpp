@@ -1,6 +1,4 @@
 // Compares replays with a model of what two publishers have published, aired and saved.
-#include <gtest/gtest-spi.h>
-
 #include "tests/archive/replay/model_seeds.h"
 #include "tests/archive/test_publisher.h"
 
@@ -386,10 +384,7 @@ void check_seed(uint64_t seed) {
 
 TEST_P(ReplayModelTest, ReturnsEachSavedPayloadOnceOrNamesIt) { check_seed(GetParam()); }
 
-// A known issue: journal/bugs/deletion-before-second-takeover-leaves-copies.md.
-TEST(ReplayModelDeletion, ErasesTheTailBeforeTheSecondTakeoverFromOneEpoch) {
-  EXPECT_FATAL_FAILURE(check_seed(2352), "not erased");
-}
+TEST(ReplayModelDeletion, ErasesTheTailBeforeTheSecondTakeoverFromOneEpoch) { check_seed(2352); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplayModelTest, list_model_seeds(60));
 // A displaced segment starts just after a deletion, and has its only anchors in another publisher's epoch.

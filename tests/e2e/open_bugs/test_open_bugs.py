@@ -18,8 +18,6 @@ TIMEOUT_S = 120
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 BUGS = {
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
-    "lead_of_earlier_copy_is_lost": "a replay takes a copy that the feed has not reached for another stream",
-    "replay_with_future_end_is_complete_early": "a feed without a running publisher counts as ended",
     "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
     "newcomers_overload_backbone": "admission counts only the edges' uplinks",
     "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",

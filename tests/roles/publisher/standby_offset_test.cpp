@@ -203,7 +203,6 @@ TEST_F(StandbyTest, ATakeoverStampsAtMostTwoDelaysOfInputBeforeItsClaim) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(stamped_count, 2 * kDelay / kPacketInterval), "stamped_count");
 }
 
-// A known issue: a lead is saved only if the active publisher finishes or fails.
 TEST_F(StandbyTest, AnEarlierCopyIsSavedIfBothInputsEndBeforeTheyMatch) {
   main_.encoder.latency_packets = 8s / kPacketInterval;
   kill_publisher(standby_);
@@ -213,8 +212,7 @@ TEST_F(StandbyTest, AnEarlierCopyIsSavedIfBothInputsEndBeforeTheyMatch) {
   main_.encoder.get_payload = standby_.encoder.get_payload = [](uint64_t) { return std::optional<uint64_t>{}; };
   encode_for(5s);
   finish_publisher(standby_);
-  const bool is_lead_saved = standby_.saved_payloads.contains(10s / kPacketInterval);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lead_saved), "is_lead_saved");
+  EXPECT_TRUE(standby_.saved_payloads.contains(10s / kPacketInterval));
 }
 
 TEST_F(StandbyTest, AJoinIsEstimatedIfNoIngestHasAnchors) {
