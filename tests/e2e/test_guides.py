@@ -84,12 +84,25 @@ def install_package(shell):
     shell.run_block("dpkg-deb --extract package/feedrelay_*.deb extracted\nmv extracted/usr .local")
 
 
+def share_compiler_cache(shell):
+    """Gives the shell's user a copy of the cache. An object is reused only for the same sources and options."""
+    cache_directory = subprocess.check_output(["ccache", "--get-config", "cache_dir"], text=True).strip()
+    shutil.copytree(cache_directory, shell.home / "ccache", ignore=shutil.ignore_patterns("tmp", "*.tmp*", "*.lock"))
+    # The locale is a part of the cache's keys.
+    variables = [f"{name}={value}" for name, value in os.environ.items() if name.startswith(("LANG", "LC_"))]
+    variables += ["CCACHE_DIR=~/ccache", "CCACHE_BASEDIR=~", "CCACHE_TEMPDIR=~", "CCACHE_READONLY=1", "CCACHE_NOSTATS=1"]
+    shell.run_block(f"export CMAKE_CXX_COMPILER_LAUNCHER=ccache {' '.join(variables)}")
+
+
 def install_from_source(shell):
     shutil.copytree(REPOSITORY, shell.home / "feedrelay", ignore=shutil.ignore_patterns(".*", "build"))
+    if AS_NON_ROOT_USER:
+        shutil.chown(shell.home / "feedrelay", "nobody", "nogroup")
+    if os.environ.get("CMAKE_CXX_COMPILER_LAUNCHER") == "ccache":
+        share_compiler_cache(shell)
     for block in read_blocks("installation.md"):
         shell.run_block(block, timeout_s=3600)
     shutil.rmtree(shell.home / "feedrelay")
-    shutil.rmtree(shell.home / "feedrelay-build")
     if "FEEDRELAY_COMPILED_MARKER" in os.environ:  # scripts/test.sh then starts the other tests.
         Path(os.environ["FEEDRELAY_COMPILED_MARKER"]).touch()
 
