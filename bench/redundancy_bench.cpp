@@ -97,6 +97,7 @@ Totals run_scheme(Condition condition, Scheme scheme, size_t frame_count) {
   for (uint8_t path = 0; path < condition.path_count; ++path) channels.emplace_back(values, Random(path), queue);
   const MediaKey key = MediaKey::generate();
   std::vector<PacketRef> frame;
+  frame.reserve(kFramePackets);
   for (Sequence sequence = 0; sequence < kFramePackets; ++sequence)
     frame.push_back(Packet::seal({kEpoch, sequence}, Buffer(kPayloadBytes), key));
 

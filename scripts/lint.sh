@@ -29,5 +29,5 @@ check_files '\.py$' /usr/bin/python3 -m flake8
 check_files '^(bench|lab|packaging|scripts|src|tests/independent/verifier)/.*\.py$' /usr/bin/python3 -m mypy
 check_files '\.sh$|^\.ci/run$|^packaging/debian/|^tests/e2e/guide_hosts/' shellcheck
 list_translation_units | xargs --no-run-if-empty --delimiter='\n' --max-args=1 --max-procs="$(nproc)" \
-  clang-tidy-22 -p build/asan --quiet --extra-arg=-fno-caret-diagnostics --extra-arg=-fno-sanitize=all || exit_status=1
+  clang-tidy-22 -p build/asan --quiet --extra-arg=-fno-caret-diagnostics || exit_status=1
 exit "$exit_status"

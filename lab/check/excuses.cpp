@@ -31,6 +31,7 @@ class ChainFinder {
   double find_round_trip_ms(size_t destination) const {
     const size_t region_count = plan_.scenario.topology.regions;
     std::vector<double> gateway_ms;
+    gateway_ms.reserve(region_count);
     for (size_t region = 0; region < region_count; ++region)
       gateway_ms.push_back(find_best_node(Role::kGateway, region));
     std::vector<double> total_ms(region_count, kUnusable);

@@ -91,6 +91,7 @@ Duration EventDriver::draw_clock_step(const PlannedEvent& event, Host host) cons
 
 std::vector<Host> EventDriver::select_members(const PlannedEvent& event) {
   std::vector<Host> members;
+  members.reserve(event.nodes.size());
   for (const size_t index : event.nodes) members.push_back({Host::Kind::kNode, index});
   for (const size_t index : event.publishers) members.push_back({Host::Kind::kPublisher, index});
   if (!event.targets_subscriptions()) return members;

@@ -62,6 +62,7 @@ class FaultGenerator {
     }
     std::sort(events_.begin(), events_.end());
     std::vector<std::string> texts;
+    texts.reserve(events_.size());
     for (const auto& event : events_) texts.push_back(event.second);
     return texts;
   }

@@ -15,6 +15,7 @@ std::shared_ptr<void> map_zeroed_memory(size_t size) {
 
 std::vector<SocketAddress> list_addresses(const Machine& machine, size_t count, uint16_t port) {
   std::vector<SocketAddress> addresses;
+  addresses.reserve(count);
   for (size_t index = 0; index < count; ++index) addresses.push_back(machine.get_address(index, port));
   return addresses;
 }

@@ -201,6 +201,7 @@ Result<> store_revision(const std::string& config_path, const std::string& comma
 ExitStatus distribute_revision(const AmendOptions& options, const std::string& command, const Revision& revision) {
   const RevocationList& list = revision.credentials.get_revocations();
   std::vector<std::string> subjects;
+  subjects.reserve(revision.certificates.size());
   for (const Identity& identity : revision.certificates) subjects.push_back(format_amendment_subject(identity.serial));
   const Result<NodeOutcomes> outcomes = send_entries(revision.credentials, revision.config.nodes, subjects);
   if (!outcomes) return report_failure(ExitStatus::kFailure, outcomes.error());

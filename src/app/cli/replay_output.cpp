@@ -74,7 +74,7 @@ class FileReplayOutput final : public BufferedOutput {
     if (path_ == "-" || !std::filesystem::is_regular_file(path, error)) return {};
     // Until the first packet, the file has its earlier contents.
     if (!has_written_ && std::filesystem::file_size(path, error) > 0) return {};
-    const std::string new_path = path.string() + ".partial";
+    std::string new_path = path.string() + ".partial";
     std::filesystem::rename(path, new_path, error);
     if (error) return make_error("cannot rename \"{}\" to \"{}\": {}", path.string(), new_path, error.message());
     return new_path;
@@ -129,7 +129,7 @@ class PacedReplayOutput final : public BufferedOutput {
     const DropBounds bounds = output_->get_drop_bounds();
     const uint64_t certain_count = skipped_count_ + bounds.certain_count;
     if (certain_count == 0 && output_->get_dropped_count() == 0 && !output_->has_possible_drop()) return std::nullopt;
-    const std::string certain_text = fmt::format("the output has dropped {} packets", certain_count);
+    std::string certain_text = fmt::format("the output has dropped {} packets", certain_count);
     if (bounds.possible_count == 0) return certain_text;
     return fmt::format("{}{} possible drops, which the decoder has acknowledged late: raise the output's latency",
                        certain_count > 0 ? certain_text + ", and has " : "the output has ", bounds.possible_count);

@@ -132,6 +132,7 @@ ExitStatus report_revision(const RevokeOptions& options, const Revision& revisio
   }
   const std::string_view state = get_state_name(options.state);
   std::vector<std::string> serials;
+  serials.reserve(revision.target.certificates.size());
   for (const Identity& certificate : revision.target.certificates) serials.push_back(certificate.serial);
   if (options.is_json) {
     nlohmann::json document = describe_outcomes_as_json(outcomes);

@@ -66,6 +66,7 @@ void ReplicaSet::update_placement() {
   serving_candidates_ = candidates_;
   std::erase_if(serving_candidates_, [](const NodeConfig* node) { return node->is_draining; });
   std::vector<std::pair<std::string, bool>> inputs;
+  inputs.reserve(candidates_.size());
   for (const NodeConfig* node : candidates_) inputs.emplace_back(node->name, node->is_draining);
   std::ranges::sort(inputs);
   if (std::exchange(placement_inputs_, inputs) != inputs) tracker_.reset();

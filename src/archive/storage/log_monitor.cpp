@@ -129,6 +129,7 @@ void LogMonitor::start_block_retry() {
 
 void LogMonitor::start_segment_retry() {
   std::vector<SegmentId> segments;
+  segments.reserve(incomplete_segments_.size());
   for (const auto& [number, state] : incomplete_segments_) segments.push_back(index_.get_segments().at(number).id);
   std::reverse(segments.begin(), segments.end());
   segment_retry_time_ = kNever;

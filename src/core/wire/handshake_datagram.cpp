@@ -89,6 +89,7 @@ void send_flight(Network& network, const Route& route, HandshakeHeader header, B
     flight = flight.subspan(fragment.size());
   }
   std::vector<Datagram> datagrams;
+  datagrams.reserve(copy_count * encoded.size());
   for (size_t index = 0; index < copy_count * encoded.size(); ++index) {
     datagrams.push_back(Datagram::from_bytes(encoded[index % encoded.size()]));
   }

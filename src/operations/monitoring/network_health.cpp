@@ -171,6 +171,7 @@ class Assessment {
     }
     for (const auto& [region, waiting] : regions) {
       std::vector<std::string> parts;
+      parts.reserve(waiting.first.size());
       for (const auto& [answer, count] : waiting.first) parts.push_back(fmt::format("{} {}", count, answer));
       add_risk(false, region, fmt::format("requests without service: {}", fmt::join(parts, ", ")));
       problems_.back()["clients"] = waiting.second;

@@ -64,6 +64,7 @@ void ShardMap::set_config(const NetworkConfig& config) {
   // A shard dials only the ingests of its feeds, so those of one venue stay together. The order in the file must not
   // matter.
   std::vector<const FeedConfig*> feeds;
+  feeds.reserve(config.feeds.size());
   for (const FeedConfig& feed : config.feeds) feeds.push_back(&feed);
   std::ranges::sort(feeds, {}, [](const FeedConfig* feed) {
     return std::tuple<double, std::string_view, std::string_view>{-std::floor(get_weight(*feed)), feed->venue,

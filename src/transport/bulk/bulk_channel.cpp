@@ -87,6 +87,7 @@ Instant BulkChannel::get_congestion_time() {
 
 std::vector<Duration> BulkChannel::get_base_delays() {
   std::vector<Duration> delays;
+  delays.reserve(paths_.size());
   for (Path& path : paths_) delays.push_back(path.sender.get_rate_controller().get_base_delay());
   return delays;
 }

@@ -41,7 +41,7 @@ class EntryOfferer {
   std::vector<Offer> offers_;
   Instant send_time_ = kLongAgo;  // The earliest for another offer.
   Instant deadline_ = kNever;
-  Duration reply_timeout_ = 300ms;
+  Duration reply_timeout_ = 300ms;  // NOLINT(readability-identifier-naming): misread as public.
   uint32_t last_number_ = 0;
   bool is_peer_answering_ = false;
 };

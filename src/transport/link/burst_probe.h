@@ -40,8 +40,8 @@ class BurstProbe {
 
   static constexpr Duration kMaxInterval = 64s;
 
-  Duration shortest_round_trip_ = 1h;
-  Duration interval_ = 500ms;
+  Duration shortest_round_trip_ = 1h;  // NOLINT(readability-identifier-naming): misread as public.
+  Duration interval_ = 500ms;          // NOLINT(readability-identifier-naming): misread as public.
   Instant probe_time_ = kLongAgo;
   Instant failure_time_ = kLongAgo;
   bool has_passed_ = false;

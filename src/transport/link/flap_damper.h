@@ -37,8 +37,8 @@ class FlapDamper {
  private:
   static constexpr double kMaxHoldDownFactor = 16;
 
-  Duration hold_down_ = 2s;
-  Duration half_life_ = 15s;
+  Duration hold_down_ = 2s;   // NOLINT(readability-identifier-naming): misread as public.
+  Duration half_life_ = 15s;  // NOLINT(readability-identifier-naming): misread as public.
   bool was_healthy_ = false;  // So that coming up for the first time is no failure.
   double penalty_ = 0;
   Instant penalty_time_ = kLongAgo;

@@ -123,7 +123,7 @@ class LinkSender {
   TokenBucket cap_bucket_;
   TokenBucket rescue_bucket_;
 
-  Duration idle_interval_ = 1s;
+  Duration idle_interval_ = 1s;     // NOLINT(readability-identifier-naming): misread as public.
   Duration usual_idle_interval_{};  // The longest one that the peer has asked for.
   Duration overload_interval_{};    // As the last progress message has announced it, or 0 without an overload.
   Instant last_report_time_;

@@ -72,6 +72,7 @@ TEST(PacketTest, DigestIsTheStartOfTheBodysSha256InRunsOfEveryLength) {
 TEST(PacketTest, ThreadsThatHashTheSamePacketsAllGetTheirDigests) {
   PacketList list;
   std::vector<Block> expected;
+  expected.reserve(5000);
   for (Sequence sequence = 0; sequence < 5000; ++sequence)
     expected.push_back(compute_expected_digest(*list.add_sealed({.sequence = sequence}, Buffer(1316), MediaKey{})));
   std::vector<std::jthread> threads(4);

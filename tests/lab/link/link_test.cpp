@@ -8,6 +8,7 @@ namespace {
 
 std::vector<Transit> send_packets(EmulatedRoute& route, Duration now, uint32_t count, uint16_t ip_bytes = 1250) {
   std::vector<Transit> packets;
+  packets.reserve(count);
   for (uint32_t index = 0; index < count; ++index) packets.push_back({.index = index, .ip_bytes = ip_bytes});
   route.transmit(now, packets);
   return packets;

@@ -56,6 +56,7 @@ TEST(DialOptionsTest, PairsEachUplinkWithDistinctAddresses) {
   for (uint16_t uplink_count = 1; uplink_count <= kMaxPaths; ++uplink_count) {
     for (uint16_t address_count = 1; address_count <= kMaxPaths; ++address_count) {
       std::vector<SocketAddress> uplinks;
+      uplinks.reserve(uplink_count);
       for (uint16_t index = 0; index < uplink_count; ++index) uplinks.push_back({.port = index});
       NodeContact node;
       for (uint16_t index = 0; index < address_count; ++index) node.addresses.push_back({.port = index});

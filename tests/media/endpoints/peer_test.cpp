@@ -356,6 +356,7 @@ void expect_fragment_loss(bool is_input_listener, std::string_view query, size_t
   const std::unique_ptr<Output> output = open_test_output(is_input_listener ? caller_url : listener_url);
   ASSERT_TRUE(recorder.run_until([&] { return output->is_connected(read_monotonic_clock()); }));
   std::vector<Buffer> payloads;
+  payloads.reserve(20);
   for (uint8_t index = 0; index < 20; ++index) payloads.emplace_back(1316, 2 * index + 2);
   payloads[9][lost_offset] = 1;
   ASSERT_EQ(write_payloads(*output, payloads), payloads.size());

@@ -224,6 +224,7 @@ TEST_F(LivePipeTest, DeliversTheBacklogOfAWriterThatHasLeftWithinItsReceiveDelay
 TEST_F(LivePipeTest, GainsOnAWriterThatIsAhead) {
   ASSERT_TRUE(recorder_->wait_for_packets(kPayloadCount));
   std::vector<Instant> start_times;
+  start_times.reserve(kPayloadCount);
   for (size_t index = 0; index < kPayloadCount; ++index)
     start_times.push_back(recorder_->arrival_times[index] - static_cast<int>(index) * 10ms);
   EXPECT_THAT(start_times[0] - std::ranges::min(start_times), testing::AllOf(testing::Gt(10us), testing::Lt(3ms)));

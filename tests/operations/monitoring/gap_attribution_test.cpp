@@ -734,7 +734,7 @@ TEST_F(GapAttributionTest, ASuspensionNamesItsEdgeAndReason) {
   EXPECT_EQ(gap["cause"], "network");
   EXPECT_EQ(gap["reason"], "uplink_saturated");
   EXPECT_EQ(gap["detail"], "the subscription is suspended at b-edge (uplink_saturated)");
-  EXPECT_EQ(create_view().outages.at(0).detail, gap["detail"]);
+  EXPECT_EQ(gap["detail"], create_view().outages.at(0).detail);
 }
 
 TEST_F(GapAttributionTest, AnEdgeConfirmsAGapAfterAnOutageOfItsGateways) {

@@ -113,6 +113,7 @@ TEST_F(RecordFilesTest, AnUnwritableFileBlocksNoOtherAndIsWrittenLater) {
 
 TEST_F(RecordFilesTest, ReadsALargeFileInBoundedParts) {
   std::vector<Record> records;
+  records.reserve(100'000);
   for (uint64_t id = 0; id < 100'000; ++id) records.push_back(make_record(id, kNoon, 1s));
   append_records(records);
   RecordReader reader = RecordFiles(directory_).create_reader({});

@@ -45,6 +45,7 @@ class DeliveryReporterTest : public testing::Test, public OutputListener, public
   }
   std::vector<DeliveryState> list_states() const {
     std::vector<DeliveryState> states;
+    states.reserve(spans_.size());
     for (const auto& [index, span] : spans_) states.push_back(span.state);
     return states;
   }

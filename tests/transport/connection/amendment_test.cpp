@@ -220,6 +220,7 @@ TEST_F(AmendmentTest, TheExchangeEndsAlthoughTheOperatorKeepsAnOlderAmendment) {
 TEST_F(AmendmentTest, ANodeWithFourSourcesReceivesAnImportOnce) {
   constexpr size_t kEntryCount = 500;
   std::vector<Revocation> entries;
+  entries.reserve(kEntryCount);
   for (uint64_t index = 0; index < kEntryCount; ++index)
     entries.push_back(sign_amendment_entry(fmt::format("{:016x}", index), make_rights("feed", 1h, 12), 1));
   std::list<TestEndpoint> sources;

@@ -184,6 +184,7 @@ TEST(HandshakeFaultTest, SameSeedsGiveTheSameDatagramSizesAndOrder) {
     for (int index = 0; index < 20; ++index) pair.client.dial(pair.server);
     pair.network.run_for(30s);
     std::vector<std::pair<size_t, ConnectionId>> trace;
+    trace.reserve(pair.network.history.size());
     for (const SentDatagram& sent : pair.network.history) {
       trace.emplace_back(sent.bytes.size(), load_integer<ConnectionId>(&sent.bytes[kConnectionIdOffset]));
     }

@@ -45,6 +45,7 @@ class LateWorkerTest : public testing::Test, protected TestRelay {
   // Of the newest packet that each peer has received, in ascending order.
   std::vector<Duration> list_margins() const {
     std::vector<Duration> margins;
+    margins.reserve(peers_.size());
     for (const Downstream* peer : peers_)
       margins.push_back(get_publication_time(get_received_end(*peer)) + kDelay - now);
     std::ranges::sort(margins);
