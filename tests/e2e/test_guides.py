@@ -90,7 +90,8 @@ def share_compiler_cache(shell):
     shutil.copytree(cache_directory, shell.home / "ccache", ignore=shutil.ignore_patterns("tmp", "*.tmp*", "*.lock"))
     # The locale is a part of the cache's keys.
     variables = [f"{name}={value}" for name, value in os.environ.items() if name.startswith(("LANG", "LC_"))]
-    variables += ["CCACHE_DIR=~/ccache", "CCACHE_BASEDIR=~", "CCACHE_TEMPDIR=~", "CCACHE_READONLY=1", "CCACHE_NOSTATS=1"]
+    variables += ["CCACHE_DIR=~/ccache", "CCACHE_BASEDIR=~"]
+    variables += ["CCACHE_TEMPDIR=~", "CCACHE_READONLY=1", "CCACHE_NOSTATS=1"]
     shell.run_block(f"export CMAKE_CXX_COMPILER_LAUNCHER=ccache {' '.join(variables)}")
 
 

@@ -39,7 +39,7 @@ std::optional<SrtConnectionTerms> run_listener(Buffer body) {
   FEEDRELAY_CHECK(network.byte_count <= kSrtHeaderBytes + body.size());
   if (!request) return std::nullopt;
   parse_stream_id(request->handshake.stream_id);
-  const SrtConnectionTerms terms = request->create_terms(request->get_latency(), {}, std::nullopt);
+  SrtConnectionTerms terms = request->create_terms(request->get_latency(), {}, std::nullopt);
   request->send_acceptance({}, network, terms, 1);
   return terms;
 }
