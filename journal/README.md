@@ -60,6 +60,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Sending without a copy](zero-copy.md)
 - [Where the time goes in the surge](where-the-time-goes.md)
 - [The CPU time of the surge](surge-speed.md)
+- [What a datagram costs an edge and the load generator](cost-per-datagram.md)
 - [The CPU time of relays](relay-speed.md)
 - [The CPU time of publishers and archives](source-speed.md)
 - [Pages that a receiver on the same host still references](spliced-page-reuse.md)
