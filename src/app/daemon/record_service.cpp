@@ -164,10 +164,9 @@ void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<s
   const std::map<std::string, WallTime> covered_times = get_covered_times(read_wall_clock());
   // The leader of the venue's region decides whether the time off air is final.
   const auto has_no_undecided_break = [&] {
-    for (const auto& [series, record] : keeper_.get_ledger().get_current_records()) {
-      if (!record->is_event()) break;
+    for (const auto& [key, record] : keeper_.get_ledger().get_current_events(EventKind::kOffAir)) {
       const auto covered = covered_times.find(record->region);
-      if (record->event == EventKind::kOffAir && (query.feed.empty() || query.feed == record->subject) &&
+      if ((query.feed.empty() || query.feed == record->subject) &&
           WallTime{} < record->get_decided_time() && record->get_decided_time() < query.to &&
           covered != covered_times.end() && read_wall_clock() - covered->second <= kMaxActivityAge) {
         return false;
@@ -223,6 +222,7 @@ void RecordService::load_records() {
   merge_records(reader, ledger);
   if (reader.get_error()) record_read_error(reader);
   std::vector<Record> stored = ledger.select_records({});
+  ledger = {};
   std::ranges::sort(stored, {}, &Record::get_end);
   const std::lock_guard lock(mutex_);
   for (const Record& record : stored) keeper_.get_ledger().merge(record, kDiskSource);

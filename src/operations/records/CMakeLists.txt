@@ -1,1 +1,1 @@
-add_module(records feedrelay_admin feedrelay_roles_protocol absl::time)
+add_module(records feedrelay_admin feedrelay_roles_protocol absl::btree absl::time)

@@ -11,13 +11,11 @@ std::string get_record_storage_name(const std::string& archive) { return "record
 WallTime find_archive_contact_time(const Ledger& ledger, const NetworkConfig& config) {
   std::set<std::string_view> failed_subjects;
   std::map<std::string_view, WallTime> activity_ends;
-  for (const auto& [series, record] : ledger.get_current_records()) {
-    if (!record->is_event()) break;
-    if (record->event == EventKind::kNodeUnreachable || record->event == EventKind::kPathDown)
-      failed_subjects.insert(record->subject);
-    if (record->event == EventKind::kRegionActive)
-      activity_ends[record->subject] = std::max(activity_ends[record->subject], record->get_end());
+  for (const EventKind kind : {EventKind::kNodeUnreachable, EventKind::kPathDown}) {
+    for (const auto& [key, record] : ledger.get_current_events(kind)) failed_subjects.insert(record->subject);
   }
+  for (const auto& [key, record] : ledger.get_current_events(EventKind::kRegionActive))
+    activity_ends[record->subject] = std::max(activity_ends[record->subject], record->get_end());
   WallTime time;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::kArchive && !failed_subjects.contains(node.name) &&

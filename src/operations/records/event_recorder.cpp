@@ -254,7 +254,7 @@ void EventRecorder::find_impaired_edges(const ClockReading& time, Conditions& co
   const Duration recovery_time = activity_record_.value().silence + kEdgeRecoveryTime;
   std::erase_if(silent_times_, [&](const auto& entry) { return time.now - entry.second > recovery_time; });
   std::map<std::string_view, Edge> edges;
-  for (const auto& [series, record] : ledger_.get_current_records()) {
+  for (const auto& [series, record] : ledger_.get_link_faults()) {
     if (record->status == RecordStatus::kSilent && record->region == region_) silent_times_[series] = time.now;
     if (record->state != DeliveryState::kLastMile || record->status != RecordStatus::kOpen ||
         record->region != region_ || !record->reason.empty() || silent_times_.contains(series)) {

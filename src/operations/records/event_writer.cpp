@@ -35,7 +35,7 @@ void LedgerEventWriter::extend_event(Record& record, WallTime end, bool has_ende
 }
 
 void LedgerEventWriter::write_version(const Record& record, Duration checkpoint_interval) {
-  const Record* held = ledger_.find_record(record.get_key());
+  const auto held = ledger_.find_record(record.get_key());
   if (held != nullptr && held->reason == record.reason && record.status == RecordStatus::kOpen &&
       held->duration / checkpoint_interval == record.duration / checkpoint_interval) {
     ledger_.update(record);

@@ -138,7 +138,7 @@ void FeedRecorder::record_segments(const ClockReading& time, const std::string& 
     if (time.now - segment.first_time > kMaxActivityAge) continue;
     Record record = writer_.create_event(EventKind::kAirSegment, feed, time.to_wall_time(segment.first_time));
     record.series.id = mix_bits(mix_bits(static_cast<uint64_t>(segment.epoch)) + segment.range.begin);
-    if (const Record* held = ledger_.find_record(record.get_key())) record.start = held->start;
+    if (const auto held = ledger_.find_record(record.get_key())) record.start = held->start;
     const bool is_growing = &segment == &input.activity.segments.back() && input.state == PublisherState::kSending &&
                             !input.activity.end_time;
     record.status = is_growing ? RecordStatus::kOpen : RecordStatus::kAbandoned;

@@ -36,7 +36,7 @@ constexpr char kNextFileSuffix = '+';
 bool lacks_records(const Ledger& copy, const Ledger& ledger, WallTime time) {
   bool is_lacking = false;
   ledger.visit_changes(0, Ledger::kNoSource, [&](uint64_t /*change*/, const Record& record) {
-    const Record* copied = copy.find_record(record.get_key());
+    const auto copied = copy.find_record(record.get_key());
     is_lacking =
         record.get_end() < time &&
         (copied == nullptr || (record.status >= RecordStatus::kClosed && copied->status == RecordStatus::kOpen));
@@ -81,7 +81,7 @@ bool lacks_activity(const Ledger& ledger, const fs::path& path, WallTime time) {
       const WallTime day = activity.start - activity.start.time_since_epoch() % 24h;
       return !covers_period(ledger, std::max(activity.start, find_first_start(ledger, day)), end);
     }
-    const Record* held = ledger.find_record(activity.get_key());
+    const auto held = ledger.find_record(activity.get_key());
     return (held != nullptr ? held->get_end() : activity.start) + kMaxCheckpointLag < end;
   });
 }

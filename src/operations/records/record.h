@@ -64,6 +64,8 @@ enum class EventKind : uint8_t {
   kSpoolResumed,          // The moment at which its gateway `node` started, with a spool that ended at the origin.
 };
 
+inline constexpr EventKind kLastEventKind = EventKind::kSpoolResumed;
+
 constexpr bool is_evidence_kind(EventKind kind) {
   return (EventKind::kOnAir <= kind && kind <= EventKind::kRegionActive) ||
          (EventKind::kAirSegment <= kind && kind <= EventKind::kRecordingWitnessed) ||
@@ -154,7 +156,7 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= EventKind::kSpoolResumed &&
+    return status <= RecordStatus::kFinal && event <= kLastEventKind &&
            state <= DeliveryState::kDisconnected && is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&

@@ -492,9 +492,9 @@ const NodeConfig& RecordKeeper::find_leader(Instant now) const {
 }
 
 bool RecordKeeper::has_event(EventKind kind, const std::string& subject) const {
-  for (const auto& [series, record] : ledger_.get_current_records()) {
-    if (!record->is_event()) break;
-    if (record->event == kind && record->subject == subject && record->region == self_.region) return true;
+  const Ledger::EventRecords& events = ledger_.get_current_events(kind);
+  for (auto event = events.lower_bound({subject, 0}); event != events.end() && event->first.first == subject; ++event) {
+    if (event->second->region == self_.region) return true;
   }
   return false;
 }
@@ -537,10 +537,8 @@ std::set<std::string> RecordKeeper::find_off_air_feeds(Instant now) const {
     for (const auto& [region, gateways] : gateways_) {
       if (!has_event(EventKind::kRegionUnreachable, region)) reachable_regions.insert(region);
     }
-    for (const auto& [series, record] : ledger_.get_current_records()) {
-      if (!record->is_event()) break;
-      if (record->event == EventKind::kOffAir && reachable_regions.contains(record->region))
-        feeds.insert(record->subject);
+    for (const auto& [key, record] : ledger_.get_current_events(EventKind::kOffAir)) {
+      if (reachable_regions.contains(record->region)) feeds.insert(feeds.end(), record->subject);
     }
   } else if (now - off_air_time_ <= 2 * kNodeTimeout) {
     for (const FeedConfig& feed : config_->feeds) {

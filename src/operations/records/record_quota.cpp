@@ -36,9 +36,11 @@ bool RecordQuota::admit_records(Instant now, const std::string& edge, const Forw
 }
 
 void RecordQuota::expire(Instant now) {
-  std::erase_if(record_limits_, [&](const auto& entry) {
-    return now - entry.second.use_time > 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
-  });
+  const Duration timeout = 2 * kMaxRecordRate.get_duration(kMaxRecordBurst);
+  // An entry is visited twice at most after its last use.
+  if (now - expiry_time_ < timeout) return;
+  expiry_time_ = now;
+  std::erase_if(record_limits_, [&](const auto& entry) { return now - entry.second.use_time > timeout; });
   std::erase_if(client_quotas_, [&](const auto& entry) { return now - entry.second.period_start > kQuotaPeriod; });
 }
 

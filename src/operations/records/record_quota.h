@@ -30,6 +30,7 @@ class RecordQuota {
 
   std::map<std::pair<std::string, PeerId>, RecordLimit> record_limits_;  // By edge and connection.
   std::map<std::string, ClientQuota> client_quotas_;
+  Instant expiry_time_ = kLongAgo;
 };
 
 }  // namespace feedrelay

@@ -79,7 +79,7 @@ void Replicator::apply_changes(Instant now, const std::string& peer, const Chang
     const bool is_unreported = record.status == RecordStatus::kSilent || record.status == RecordStatus::kAbandoned;
     if (ledger_.merge(record, reply.ledger_id) || !is_unreported || record.is_event()) continue;
     // This node may have heard the subscriber later than the peer has.
-    const Record* own = ledger_.find_record(record.get_key());
+    const auto own = ledger_.find_record(record.get_key());
     if (own != nullptr && own->supersedes(record)) ledger_.publish(record.get_key());
   }
   if (reply.begin <= cursor.change) cursor.change = std::max(cursor.change, reply.end);

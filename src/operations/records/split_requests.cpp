@@ -15,10 +15,8 @@ constexpr int kMaxBurstCount = 5;
 }  // namespace
 
 SplitSelector::SplitSelector(const Ledger& ledger, WallTime time) : time_(time) {
-  for (const auto& [series, record] : ledger.get_current_records()) {
-    if (!record->is_event()) break;
-    if (record->event == EventKind::kOffAir) off_air_feeds_.insert(record->subject);
-  }
+  for (const auto& [key, record] : ledger.get_current_events(EventKind::kOffAir))
+    off_air_feeds_.insert(off_air_feeds_.end(), record->subject);
 }
 
 void SplitRequests::request_split(WallTime time, WallTime now) {

@@ -132,7 +132,7 @@ void SubscriptionRecorder::request_split(const Record& record, const Subscriptio
 bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay, const std::string& edge,
                                         const DeliverySpan& span, const Record& record) const {
   if (!needs_confirmation(span.state)) return false;
-  if (const Record* held = ledger_.find_record(record.get_key()); held != nullptr && held->is_confirmed) return true;
+  if (const auto held = ledger_.find_record(record.get_key()); held != nullptr && held->is_confirmed) return true;
   // A site that suspends a feed of its own names itself.
   if (span.state == DeliveryState::kLastMile) return span.has_two_failed_edges || !span.reason.empty();
   const Instant start = time.now - (time.wall_time - record.start) - delay;
@@ -148,7 +148,7 @@ SubscriptionRecorder::Silence SubscriptionRecorder::find_silence(WallTime now, c
                                                                  const DeliveryReport& report) const {
   Silence silence{now};
   for (const DeliverySpan& span : report.spans) {
-    const Record* held = ledger_.find_record({series, span.index});
+    const auto held = ledger_.find_record({series, span.index});
     if (held == nullptr) continue;
     if (held->status == RecordStatus::kAbandoned) silence.end = held->get_end() + held->silence;
     if (held->uncovered_silence) silence.uncovered_end = held->get_end() + *held->uncovered_silence;
@@ -161,7 +161,7 @@ WallTime SubscriptionRecorder::find_acceptance_time(WallTime report_time, Durati
                                                     const DeliveryReport& report) const {
   // A later process may send a final report, and has only its wall clock for the time between the two.
   for (const DeliverySpan& span : report.spans) {
-    const Record* held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
+    const auto held = report.is_final ? ledger_.find_record({series, span.index}) : nullptr;
     if (held != nullptr) return held->start - span.start;
   }
   return report_time - report.age + std::clamp<Duration>(report.release_lead.value_or(0s), 0s, delay);
@@ -226,7 +226,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
       record.silence = get_offset(silence.end);
       if (silence.uncovered_end) record.uncovered_silence = get_offset(*silence.uncovered_end);
     }
-    const Record* held = ledger_.find_record(record.get_key());
+    const auto held = ledger_.find_record(record.get_key());
     if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed) {
       ledger_.update(record);
     } else {
@@ -372,13 +372,13 @@ SubscriptionRecorder::ContactStarts SubscriptionRecorder::find_contact_starts(
 void SubscriptionRecorder::review_reconnections(const ContactStarts& contact_starts,
                                                 std::vector<const Record*>& silent_records) {
   // By the start of their first records.
-  std::map<Receiver, std::multimap<WallTime, std::pair<const Record*, Subscription*>>> successors;
+  std::map<Receiver, std::multimap<WallTime, std::pair<std::shared_ptr<const Record>, Subscription*>>> successors;
   for (const Record* record : silent_records) {
     if (record->receiver_id != 0) successors.try_emplace(get_receiver(*record));
   }
   if (successors.empty()) return;
   for (auto& [series, subscription] : subscriptions_) {
-    const Record* first = subscription.is_replacement ? nullptr : ledger_.find_record({series, 0});
+    const auto first = subscription.is_replacement ? nullptr : ledger_.find_record({series, 0});
     const auto entry = first != nullptr ? successors.find(get_receiver(*first)) : successors.end();
     if (entry != successors.end()) entry->second.emplace(first->start, std::pair(first, &subscription));
   }

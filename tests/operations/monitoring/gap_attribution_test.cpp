@@ -745,7 +745,7 @@ TEST_F(GapAttributionTest, AnEdgeConfirmsAGapAfterAnOutageOfItsGateways) {
   run_for(20s);
   for (const char* gateway : {"b-gateway-0", "b-gateway-1"}) start_node(gateway);
   run_for(10s);
-  const Record* record = keepers_.at(viewer_).get_ledger().find_record({{"far", 1}, 1});
+  const auto record = keepers_.at(viewer_).get_ledger().find_record({{"far", 1}, 1});
   EXPECT_TRUE(record != nullptr && record->is_confirmed);
 }
 

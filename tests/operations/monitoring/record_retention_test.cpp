@@ -25,7 +25,7 @@ class RecordRetentionTest : public DeliveryRecordsTest {
   }
   void expect_record_everywhere(const Record& expected) {
     for (const char* node : {"a-archive", "b-archive", "a-gateway-0", "c-gateway-1"}) {
-      const Record* record = get_ledger(node).find_record(expected.get_key());
+      const auto record = get_ledger(node).find_record(expected.get_key());
       ASSERT_NE(record, nullptr) << node;
       EXPECT_EQ(record->duration, expected.duration) << node;
       EXPECT_EQ(record->status, expected.status) << node;

@@ -70,7 +70,7 @@ TEST_F(ReplicatorTest, ABacklogHasEveryRecordAndVersionThatTheRequesterLacks) {
   for (const Record& record : records) source_.merge(record);
   EXPECT_LT(copy_ledger(), kRecordCount / 10);
   for (const Record& record : records) {
-    const Record* copy = destination_.find_record(record.get_key());
+    const auto copy = destination_.find_record(record.get_key());
     ASSERT_NE(copy, nullptr);
     EXPECT_EQ(copy->duration, record.duration);
   }
