@@ -127,6 +127,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [When totals are final](final-totals.md)
 - [Copying only the records that a peer lacks](record-digests.md)
 - [The time of `report` with 50,000 subscriptions](report-speed.md)
+- [A gateway's scans of its delivery records](record-scans.md)
 - [Records that no archive has, and totals that stay as billed](unarchived-records.md)
 
 ## Testing

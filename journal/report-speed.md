@@ -27,7 +27,19 @@ ran alternately with `--format csv`, and their counts and times were equal.
 
 That includes a CSV writer that no longer copies its rows, whose gain was not isolated.
 
+## The command's own time
+
+In a profile, the ledger's indexes and the JSON tree took most of it, on one thread. The command now merges into a `RecordSet`, which has one hash index, and decodes each answer on the thread that has fetched it.
+Rows are built without initializer lists and without a copy. These changes were timed together, alternately with the old command on one running network: the one above with six declared feeds, on two cores of an overloaded guest.
+
+| | Before | After |
+|---|---|---|
+| CPU time of the command, s | 2.79 / 2.65 / 2.97 | 1.20 / 1.57 / 1.14 |
+| Its peak memory, MB | 372 / 399 / 383 | 304 / 297 / 317 |
+| Wall time, s | 24.8 / 8.9 / 11.7 | 8.2 / 6.6 / 5.1 |
+
+The gateways' background work alone filled those cores, and the first run also waited for their records, so the wall times say little.
+
 ## What is left
 
-The command's own CPU time exceeds the target. In a profile, much of it was the allocation and destruction of a JSON tree with 50,000 rows, and the rest the ledger's four indexes, of which a report needs one.
-An archive also sends its recent records twice, from its files and from memory. A report that is incomplete takes longer than before, because it makes both requests.
+The command still receives about eight copies of each record: an archive sends its recent ones from its files and from memory, and each gateway those of its region. A report that is incomplete makes two requests.

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <future>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "app/cli/admin_client.h"
@@ -15,6 +16,7 @@
 #include "operations/records/record_coverage.h"
 #include "operations/records/record_files.h"
 #include "operations/records/record_keeper.h"
+#include "operations/records/record_set.h"
 #include "platform/clock.h"
 
 namespace feedrelay {
@@ -91,30 +93,38 @@ struct Answer {
 
 // Returns the answers that are intact. With `is_regional`, each gateway sends only what its own region has recorded.
 std::vector<Answer> collect_records(const std::vector<const NodeConfig*>& nodes, const RecordQuery& query,
-                                    bool is_regional, Ledger& ledger) {
-  std::vector<std::pair<const NodeConfig*, std::future<Result<std::string>>>> requests;
-  for (const NodeConfig* node : nodes) {
+                                    bool is_regional, RecordSet& records) {
+  std::mutex mutex;
+  // Each answer is decoded as soon as it has arrived, on its own thread.
+  const auto request_records = [&](const NodeConfig* node) -> Result<Answer> {
     RecordQuery node_query = query;
     if (is_regional && node->role == Role::kGateway) node_query.region = node->region;
-    requests.emplace_back(node, std::async(std::launch::async, fetch_records, *node, node_query));
-  }
+    const Result<std::string> body = fetch_records(*node, node_query);
+    if (!body) return tl::unexpected(body.error());
+    std::string_view frames = *body;
+    Answer answer{node, take_coverage_trailer(frames)};
+    const auto add_frame = [&](std::span<const Record> frame) {
+      const std::lock_guard lock(mutex);
+      for (const Record& record : frame) {
+        records.merge(record);
+        if (record.event == EventKind::kRegionActive)
+          answer.activity_ends[record.subject] = std::max(answer.activity_ends[record.subject], record.get_end());
+      }
+    };
+    if (!decode_records({reinterpret_cast<const uint8_t*>(frames.data()), frames.size()}, query, add_frame))
+      return make_error("it cannot read a record file, which its log names, or the response is malformed");
+    return answer;
+  };
+  std::vector<std::pair<const NodeConfig*, std::future<Result<Answer>>>> requests;
+  requests.reserve(nodes.size());
+  for (const NodeConfig* node : nodes)
+    requests.emplace_back(node, std::async(std::launch::async, request_records, node));
   std::vector<Answer> answers;
   for (auto& [node, request] : requests) {
-    const Result<std::string> body = request.get();
-    std::string_view frames;
-    if (body) frames = *body;
-    Answer answer{node, take_coverage_trailer(frames)};
-    const auto add_record = [&](const Record& record) {
-      ledger.merge(record);
-      if (record.event == EventKind::kRegionActive)
-        answer.activity_ends[record.subject] = std::max(answer.activity_ends[record.subject], record.get_end());
-    };
-    if (body && decode_records({reinterpret_cast<const uint8_t*>(frames.data()), frames.size()}, query, add_record)) {
-      answers.push_back(std::move(answer));
+    if (Result<Answer> answer = request.get()) {
+      answers.push_back(std::move(*answer));
     } else {
-      spdlog::warn("no complete records from {}: {}", node->name,
-                   body ? "it cannot read a record file, which its log names, or the response is malformed"
-                        : body.error().message);
+      spdlog::warn("no complete records from {}: {}", node->name, answer.error().message);
     }
   }
   return answers;
@@ -175,27 +185,28 @@ ExitStatus run_report(const ReportArguments& arguments) {
   const RecordQuery query = select_elapsed_part(*period, start_time);
   const Result<NetworkConfig> config = load_network_config(arguments.config_path);
   if (!config) return report_failure(ExitStatus::kBadUsage, config.error());
-  Ledger ledger;
+  RecordSet collected;
   std::vector<const NodeConfig*> nodes;
   for (const NodeConfig& node : config->nodes) {
     if (node.role == Role::kArchive || node.role == Role::kGateway) nodes.push_back(&node);
   }
   // Archives have the history, and each region's gateways the newest counts.
   const bool has_archive = std::ranges::count(config->nodes, Role::kArchive, &NodeConfig::role) > 0;
-  std::vector<Answer> answers = collect_records(nodes, query, has_archive, ledger);
-  if (answers.empty() && ledger.get_size() == 0) {
+  std::vector<Answer> answers = collect_records(nodes, query, has_archive, collected);
+  if (answers.empty() && collected.is_empty()) {
     return report_failure(ExitStatus::kFailure,
                           {"no archive or gateway answers; run this command on the host of an archive"});
   }
   const WallTime covered_time = assess_answers(*config, query, answers);
-  std::vector<Record> records = ledger.select_records(query);
+  std::vector<Record> records = collected.take_records();
   // What the archives lack may be among the gateways' copies of other regions' records.
   if (has_archive && find_complete_time(records, query, covered_time) < query.to) {
     std::erase_if(nodes, [&](const NodeConfig* node) {
       return node->role != Role::kGateway || std::ranges::count(answers, node, &Answer::node) == 0;
     });
-    collect_records(nodes, query, false, ledger);
-    records = ledger.select_records(query);
+    for (const Record& record : std::exchange(records, {})) collected.merge(record);
+    collect_records(nodes, query, false, collected);
+    records = collected.take_records();
   }
   if (period->to > query.to) spdlog::warn("--to {} is in the future", format_utc_time(period->to));
   json report = create_delivery_report(*config, records, *period, read_wall_clock());

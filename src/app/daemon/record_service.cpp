@@ -20,6 +20,7 @@ constexpr Duration kWriteInterval = 1s;
 constexpr uint64_t kDiskSource = 1;
 // Records that are copied while the mutex is held.
 constexpr size_t kRecordsPerPart = 4096;
+constexpr size_t kMinBacklogCount = 4096;
 // Further ones are dropped while the disk is slow, and are requested again.
 constexpr size_t kMaxEnvelopeCount = 1024;
 // The last activity of a reachable region is at most this old, also across a change of its leader.
@@ -40,6 +41,12 @@ constexpr Duration kSpanAgreementTime = 1500ms;
 
 std::string describe_pending_copy(const std::string& source) {
   return "delivery records have yet to be copied from " + source;
+}
+
+// A backlog takes several times the memory of its records in the ledger, which the allocator would keep.
+void release_records(std::vector<Record>& records) {
+  const bool is_backlog = std::exchange(records, {}).size() > kMinBacklogCount;
+  if (is_backlog) malloc_trim(0);
 }
 
 ClockReading read_clocks() {
@@ -166,9 +173,9 @@ void RecordService::wait_for_splits(const RecordQuery& query, std::unique_lock<s
   const auto has_no_undecided_break = [&] {
     for (const auto& [key, record] : keeper_.get_ledger().get_current_events(EventKind::kOffAir)) {
       const auto covered = covered_times.find(record->region);
-      if ((query.feed.empty() || query.feed == record->subject) &&
-          WallTime{} < record->get_decided_time() && record->get_decided_time() < query.to &&
-          covered != covered_times.end() && read_wall_clock() - covered->second <= kMaxActivityAge) {
+      if ((query.feed.empty() || query.feed == record->subject) && WallTime{} < record->get_decided_time() &&
+          record->get_decided_time() < query.to && covered != covered_times.end() &&
+          read_wall_clock() - covered->second <= kMaxActivityAge) {
         return false;
       }
     }
@@ -252,7 +259,7 @@ void RecordService::run_spool_writer(const std::stop_token& stop, RecordSpool& s
   ArchiveContact& contact = keeper_.get_archive_contact();
   do {
     wakeup_.wait_for(lock, stop, kSpoolWriteInterval, [] { return false; });
-    const std::vector<Record> records = contact.take_unarchived_records();
+    std::vector<Record> records = contact.take_unarchived_records();
     const bool is_settled = contact.is_settled();
     lock.unlock();
     if (is_settled && read_monotonic_clock() - generation_time > ArchiveContact::kBacklogCopyTime) {
@@ -260,6 +267,7 @@ void RecordService::run_spool_writer(const std::stop_token& stop, RecordSpool& s
       generation_time = read_monotonic_clock();
     }
     const Result<> written = spool.append_records(records);
+    release_records(records);
     if (!written && !std::exchange(has_warned, true)) {
       spdlog::warn("cannot spool delivery records: {}; set STATE_DIRECTORY to a writable directory",
                    written.error().message);

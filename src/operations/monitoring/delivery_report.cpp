@@ -37,17 +37,19 @@ struct Gap {
 };
 
 struct Totals {
-  std::map<Outcome, Duration> durations;
+  std::array<Duration, static_cast<size_t>(Outcome::kUnknown) + 1> durations{};  // By outcome.
   uint64_t subscription_count = 0;
   uint64_t released_packets = 0;
   uint64_t released_bytes = 0;
   uint64_t gap_count = 0;
   uint64_t gap_packets = 0;
-  std::set<std::string> edges;
+  std::set<std::string_view> edges;
   bool is_provisional = false;
 
+  Duration get_duration(Outcome outcome) const { return durations[static_cast<size_t>(outcome)]; }
+
   void add_totals(const Totals& other) {
-    for (const auto& [outcome, duration] : other.durations) durations[outcome] += duration;
+    for (size_t index = 0; index < durations.size(); ++index) durations[index] += other.durations[index];
     subscription_count += other.subscription_count;
     released_packets += other.released_packets;
     released_bytes += other.released_bytes;
@@ -56,30 +58,34 @@ struct Totals {
     edges.insert(other.edges.begin(), other.edges.end());
   }
 
-  json create_view() {
+  // It uses no initializer list, which would allocate an array for each field of each row.
+  json create_view() const {
     Duration gap_duration{};
-    json causes = json::object();
+    json::object_t causes;
     for (const Outcome cause : kGapCauses) {
-      gap_duration += durations[cause];
-      causes[std::string(get_outcome_name(cause))] = format_seconds(durations[cause]);
+      gap_duration += get_duration(cause);
+      causes.emplace(get_outcome_name(cause), format_seconds(get_duration(cause)));
     }
-    const double on_air_seconds = to_seconds(durations[Outcome::kOnAir]);
+    const double on_air_seconds = to_seconds(get_duration(Outcome::kOnAir));
     const double owed_seconds = on_air_seconds + to_seconds(gap_duration);
+    json::object_t view;
+    view.emplace("subscriptions", subscription_count);
+    view.emplace("on_air_seconds", format_seconds(get_duration(Outcome::kOnAir)));
+    view.emplace("off_air_seconds", format_seconds(get_duration(Outcome::kOffAir)));
+    view.emplace("released_packets", released_packets);
+    view.emplace("released_bytes", released_bytes);
+    view.emplace("gaps", gap_count);
+    view.emplace("gap_packets", gap_packets);
+    view.emplace("gap_seconds", format_seconds(gap_duration));
+    view.emplace("gap_seconds_by_cause", std::move(causes));
+    view.emplace("unknown_seconds",
+                 format_seconds(get_duration(Outcome::kUnknown) + get_duration(Outcome::kIndeterminate)));
     // Rounded down, so that it is 1 only without any gap.
-    const json availability = owed_seconds > 0 ? json(std::floor(on_air_seconds / owed_seconds * 1e6) / 1e6) : json();
-    return {{"subscriptions", subscription_count},
-            {"on_air_seconds", format_seconds(durations[Outcome::kOnAir])},
-            {"off_air_seconds", format_seconds(durations[Outcome::kOffAir])},
-            {"released_packets", released_packets},
-            {"released_bytes", released_bytes},
-            {"gaps", gap_count},
-            {"gap_packets", gap_packets},
-            {"gap_seconds", format_seconds(gap_duration)},
-            {"gap_seconds_by_cause", std::move(causes)},
-            {"unknown_seconds", format_seconds(durations[Outcome::kUnknown] + durations[Outcome::kIndeterminate])},
-            {"availability", availability},
-            {"provisional", is_provisional},
-            {"edges", edges}};
+    view.emplace("availability",
+                 owed_seconds > 0 ? json(std::floor(on_air_seconds / owed_seconds * 1e6) / 1e6) : json());
+    view.emplace("provisional", is_provisional);
+    view.emplace("edges", edges);
+    return view;
   }
 };
 
@@ -103,7 +109,7 @@ void add_timeline(const std::vector<Interval>& timeline, const RecordQuery& quer
     };
     const Record& record = *whole.record;
     const Outcome outcome = whole.finding.outcome;
-    totals.durations[outcome] += is_gap(outcome) ? std::max(duration, kMinGapDuration) : duration;
+    totals.durations[static_cast<size_t>(outcome)] += is_gap(outcome) ? std::max(duration, kMinGapDuration) : duration;
     totals.released_packets += whole.has_releases ? prorate(record.released_packets) : 0;
     totals.released_bytes += whole.has_releases ? prorate(record.released_bytes) : 0;
     totals.gap_packets += prorate(whole.gap_packets);
@@ -198,7 +204,9 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
       feed_views.emplace_back(totals.create_view())["feed"] = feed;
       feeds.insert(feed);
     }
-    clients.emplace_back(client_totals.create_view()).update({{"client", client}, {"feeds", std::move(feed_views)}});
+    json& view = clients.emplace_back(client_totals.create_view());
+    view["client"] = client;
+    view["feeds"] = std::move(feed_views);
   }
   std::vector<Event> events = attribution.get_events().list_events();
   std::erase_if(events, [&](const Event& event) {

@@ -29,6 +29,8 @@ json list_rows(const json& report) {
 std::string format_csv_field(const json& value) {
   if (value.is_null()) return "";
   if (value.is_boolean()) return value.get<bool>() ? "1" : "0";
+  if (value.is_number_unsigned()) return fmt::to_string(value.get<uint64_t>());
+  if (value.is_number_float() && value.get<double>() == 0) return "0.0";
   if (!value.is_string()) return value.dump();
   const std::string text = format_cell(value);
   // Spreadsheets evaluate a formula even in quotation marks.

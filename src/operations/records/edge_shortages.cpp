@@ -66,15 +66,21 @@ void ShortageLog::receive_shortages(Instant now, const std::string& edge, const 
   }
 }
 
-bool ShortageLog::has_shortage(const std::string& edge, const std::string& feed, Instant start, Instant end) const {
+bool ShortageLog::has_period(const std::string& edge, uint32_t feed_hash, Instant start, Instant end) const {
   const auto feeds = shortages_.find(edge);
   if (feeds == shortages_.end()) return false;
-  return std::ranges::any_of(std::array{hash_feed_name(feed), ShortagePeriod::kAllFeeds}, [&](uint32_t feed_hash) {
-    const auto known = feeds->second.find(feed_hash);
-    return known != feeds->second.end() && std::ranges::any_of(known->second, [&](const ShortagePeriod& shortage) {
-             return shortage.start <= end && start <= shortage.end;
-           });
-  });
+  const auto known = feeds->second.find(feed_hash);
+  return known != feeds->second.end() && std::ranges::any_of(known->second, [&](const ShortagePeriod& shortage) {
+           return shortage.start <= end && start <= shortage.end;
+         });
+}
+
+bool ShortageLog::lacks_capacity(const std::string& edge, Instant start, Instant end) const {
+  return has_period(edge, ShortagePeriod::kAllFeeds, start, end);
+}
+
+bool ShortageLog::has_shortage(const std::string& edge, const std::string& feed, Instant start, Instant end) const {
+  return has_period(edge, hash_feed_name(feed), start, end) || lacks_capacity(edge, start, end);
 }
 
 bool ShortageLog::has_regional_shortage(const std::string& feed, Instant start, Instant end) const {

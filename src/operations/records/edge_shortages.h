@@ -27,13 +27,17 @@ class ShortageTracker {
 class ShortageLog {
  public:
   void receive_shortages(Instant now, const std::string& edge, const EdgeShortages& message);
-  // Whether `edge` lacked `feed` or capacity at some time from `start` to `end`.
+  // Whether `edge` lacked CPU time or bandwidth at some time from `start` to `end`.
+  bool lacks_capacity(const std::string& edge, Instant start, Instant end) const;
+  // The same, or `feed`.
   bool has_shortage(const std::string& edge, const std::string& feed, Instant start, Instant end) const;
   // The same for any edge of the region.
   bool has_regional_shortage(const std::string& feed, Instant start, Instant end) const;
   void expire(Instant now);
 
  private:
+  bool has_period(const std::string& edge, uint32_t feed_hash, Instant start, Instant end) const;
+
   std::map<std::string, std::map<uint32_t, std::vector<ShortagePeriod>>> shortages_;  // By edge and feed, oldest first.
   Instant expiry_time_ = kLongAgo;
 };

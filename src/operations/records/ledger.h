@@ -60,7 +60,7 @@ class Ledger {
  private:
   // Most records are the finished ones of subscriptions. They are rarely read, and take a fifth of the memory encoded.
   struct Entry {
-    std::shared_ptr<Record> record;     // Null if it is `encoded`.
+    std::shared_ptr<Record> record;      // Null if it is `encoded`.
     std::unique_ptr<uint8_t[]> encoded;  // NOLINT(modernize-avoid-c-arrays)
     uint32_t encoded_size = 0;
     uint64_t change = 0;

@@ -156,15 +156,19 @@ struct Record {
   bool ends_series() const { return status == RecordStatus::kAbandoned || status == RecordStatus::kFinal; }
   // A valid record fits a datagram, and sums of its times cannot overflow.
   bool is_valid() const {
-    return status <= RecordStatus::kFinal && event <= kLastEventKind &&
-           state <= DeliveryState::kDisconnected && is_event() == series.client.empty() &&
+    return status <= RecordStatus::kFinal && event <= kLastEventKind && state <= DeliveryState::kDisconnected &&
+           is_event() == series.client.empty() &&
            std::max({series.client.size(), region.size(), node.size()}) <= kMaxNameBytes &&
            subject.size() <= (event == EventKind::kPathDown ? 3 : 1) * kMaxNameBytes && start >= WallTime{} &&
            0s <= duration && duration <= kMaxRecordDuration && 0s <= silence && silence <= kMaxSilence &&
            reason.size() <= kMaxReasonBytes && 0s <= uncovered_silence.value_or(0s) && uncovered_silence <= kMaxSilence;
   }
   // A total order on the versions of one key that needs no clock, so that all nodes keep the same version.
-  bool supersedes(const Record& other) const { return get_version() > other.get_version(); }
+  // Gateways can differ in whether they have heard of an edge's shortage.
+  bool supersedes(const Record& other) const {
+    return std::pair(get_version(), state == DeliveryState::kNetwork) >
+           std::pair(other.get_version(), other.state == DeliveryState::kNetwork);
+  }
   // Of the key and the version. Nodes of different releases compare these.
   uint64_t hash_version() const {
     uint64_t hash = mix_bits(hash_text(series.client) + series.id);

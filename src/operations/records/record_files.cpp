@@ -47,17 +47,20 @@ std::optional<WallTime> parse_record_file_name(const std::string& name) {
 }
 
 bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger) {
-  return decode_records(bytes, query, [&](const Record& record) { ledger.merge(record); });
+  return decode_records(bytes, query, [&](std::span<const Record> frame) {
+    for (const Record& record : frame) ledger.merge(record);
+  });
 }
 
-bool decode_records(Bytes bytes, const RecordQuery& query, const std::function<void(const Record&)>& visit) {
+bool decode_records(Bytes bytes, const RecordQuery& query, const std::function<void(std::span<const Record>)>& visit) {
   bool is_intact = true;
+  std::vector<Record> records;
   for (size_t offset = 0; offset < bytes.size();) {
-    std::vector<Record> records;
+    records.clear();
     const auto [size, damaged_size] = decode_record_frames(bytes.subspan(offset), offset, 1, query, records);
     offset += size;
     is_intact &= damaged_size == 0;
-    for (const Record& record : records) visit(record);
+    visit(records);
   }
   return is_intact;
 }

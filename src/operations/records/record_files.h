@@ -14,8 +14,9 @@ namespace feedrelay {
 
 // Merges the records of every intact frame of `bytes` that match `query`. Returns false if some bytes are damaged.
 bool decode_records(Bytes bytes, const RecordQuery& query, Ledger& ledger);
-// The same, but passes each record to `visit`.
-bool decode_records(Bytes bytes, const RecordQuery& query, const std::function<void(const Record&)>& visit);
+// The same, but passes the records of each frame to `visit`.
+bool decode_records(Bytes bytes, const RecordQuery& query,
+                    const std::function<void(std::span<const Record> frame)>& visit);
 
 // Merges all parts of `reader`. Returns false, and stops, once `ledger` has more than `max_count` records.
 bool merge_records(RecordReader& reader, Ledger& ledger, size_t max_count = SIZE_MAX);

@@ -143,6 +143,17 @@ bool SubscriptionRecorder::is_confirmed(const ClockReading& time, Duration delay
          shortages_.has_shortage(edge, record.subject, start, end);
 }
 
+// An edge that lacks capacity makes its subscribers' links fail too. It is the cause if it has reported that when the
+// gap began, and when it ended.
+bool SubscriptionRecorder::is_within_edge_shortage(const ClockReading& time, Duration delay,
+                                                   const Record& record) const {
+  if (record.state != DeliveryState::kLastMile || !record.reason.empty() || !record.is_confirmed) return false;
+  return std::ranges::all_of(std::array{record.start, record.get_end()}, [&](WallTime wall_slot) {
+    const Instant slot = time.now - (time.wall_time - wall_slot);
+    return shortages_.lacks_capacity(record.node, slot - delay - kHeartbeatInterval, slot + kHeartbeatInterval);
+  });
+}
+
 // The spans of a killed process shorten its silence at the start, and do not move its end.
 SubscriptionRecorder::Silence SubscriptionRecorder::find_silence(WallTime now, const SeriesKey& series,
                                                                  const DeliveryReport& report) const {
@@ -218,6 +229,7 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
                   .reason = span.reason,
                   .receiver_id = report.release_lead ? report.host_id : 0};
     record.is_confirmed = is_confirmed(time, delay, edge, span, record);
+    if (is_within_edge_shortage(time, delay, record)) record.state = DeliveryState::kNetwork;
     if (status == RecordStatus::kFinal && report.is_interrupted) {
       const auto get_offset = [&](WallTime end) {
         return std::clamp<Duration>(end - record.get_end(), 0s, kMaxSilence);
@@ -227,7 +239,8 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
       if (silence.uncovered_end) record.uncovered_silence = get_offset(*silence.uncovered_end);
     }
     const auto held = ledger_.find_record(record.get_key());
-    if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed) {
+    if (status == RecordStatus::kOpen && held != nullptr && held->is_confirmed == record.is_confirmed &&
+        held->state == record.state) {
       ledger_.update(record);
     } else {
       ledger_.merge(record);

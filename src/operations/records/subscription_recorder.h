@@ -83,6 +83,7 @@ class SubscriptionRecorder {
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   bool is_confirmed(const ClockReading& time, Duration delay, const std::string& edge, const DeliverySpan& span,
                     const Record& record) const;
+  bool is_within_edge_shortage(const ClockReading& time, Duration delay, const Record& record) const;
   void record_report(const ClockReading& time, Duration delay, const std::string& edge,
                      const ForwardedReport& forwarded, const DeliveryReport& report, bool publishes_all);
   void record_last_releases(const ClockReading& time, Duration delay, const std::string& edge,

@@ -18,6 +18,9 @@ std::vector<Buffer> ReportResender::poll(Instant now, WallTime wall_time) {
   std::vector<Buffer> messages;
   if (now - send_time_ < kDeliveryReportInterval) return messages;
   send_time_ = now;
+  std::erase_if(reports_, [&](const UnsentReport& unsent) {
+    return wall_time - unsent.end_time + unsent.report.age - unsent.report.spans.front().start > kMaxUnsentSpanAge;
+  });
   for (const UnsentReport& unsent : reports_) {
     if (messages.size() == kMaxConcurrentReportCount) break;
     const std::vector<DeliverySpan>& spans = unsent.report.spans;

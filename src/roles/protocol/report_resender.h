@@ -7,6 +7,10 @@
 
 namespace feedrelay {
 
+// A day after a subscription's last record, its totals are final, so no older span may be sent. The rest of that day is
+// for the transit and the difference of the clocks.
+inline constexpr Duration kMaxUnsentSpanAge = 24h - 5min;
+
 struct UnsentReport {
   DeliveryReport report;  // A final one, with every unacknowledged span.
   WallTime end_time;      // By the subscriber's clock, when the subscription had the age `report.age`.
@@ -20,7 +24,8 @@ struct UnsentReport {
 class ReportResender {
  public:
   void add_report(UnsentReport report);
-  // Returns the messages that are due. Call it only while an edge is reachable.
+  // Returns the messages that are due, and drops the reports that exceed kMaxUnsentSpanAge. Call it only while an edge
+  // is reachable.
   std::vector<Buffer> poll(Instant now, WallTime wall_time);
   // Returns false unless `message` is an acknowledgement. A late one may name a report that is already complete.
   bool receive_message(Bytes message);

@@ -49,7 +49,7 @@ TEST_F(FinalTotalsTest, AReplacedSubscriberKeepsTheTotalsProvisionalUntilItRetur
   EXPECT_FALSE(get_totals(query)["provisional"]);
 }
 
-// Known issue. Such a return needs a longer kMaxAccountDelay, or gateways that reject the account.
+// Known issue. A subscriber of 0.3.0 sends such an account, and gateways accept it.
 TEST_F(FinalTotalsTest, ASubscriberThatReturnsAfterADayChangesNoFinalTotals) {
   subscribers_[1].is_reporting = false;
   run_for(5s);

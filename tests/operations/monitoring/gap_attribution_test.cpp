@@ -692,6 +692,20 @@ TEST_P(RecordFormatTest, AnInterruptionOfAnEdgeDuringAPauseOfTheLeaderExplainsAG
   EXPECT_THAT(list_causes("far"), ElementsAre("network"));
 }
 
+TEST_F(GapAttributionTest, FailedLinksAreTheNetworksUnlessTheyOutlastTheShortageOfTheirEdge) {
+  for (const Duration excess : {0s, 10s}) {
+    overloaded_node_ = "b-edge";
+    run_for(2s);
+    start_span(subscribers_[1], kLastMile);
+    run_for(5s);
+    overloaded_node_.clear();
+    run_for(excess);
+    start_span(subscribers_[1], kDelivering);
+    run_for(5s);
+  }
+  EXPECT_THAT(list_causes("far"), ElementsAre("network", "last_mile"));
+}
+
 TEST_P(RecordFormatTest, ACutOfTheSecondGatewayExplainsNoGap) {
   set_delay(600ms);
   is_cut_ = [](const std::string& from, const std::string&) { return from == "b-gateway-1"; };

@@ -1,4 +1,6 @@
 // Restarts, late peers and faulty clients neither change nor displace stored records.
+#include <malloc.h>
+
 #include "tests/operations/monitoring/record_network.h"
 
 namespace feedrelay::records_test {
@@ -139,6 +141,25 @@ TEST_F(RecordRetentionTest, ClientsWithManyRecentRecordsDisplaceOnlyTheirOwn) {
   keepers_.at("a-archive").review(get_time(), {}, false);
   EXPECT_LE(ledger.get_size(), RecordKeeper::kMaxRecordCount);
   EXPECT_NE(ledger.find_record({{"other", 0}, 0}), nullptr);
+}
+
+TEST(Ledger, AFinishedRecordTakesUnder250Bytes) {
+  constexpr uint64_t kRecordCount = 20'000;
+  const size_t used_bytes = mallinfo2().uordblks;
+  Ledger ledger;
+  Record record{.status = RecordStatus::kFinal,
+                .subject = "feed",
+                .region = "region",
+                .node = "edge",
+                .start = kStart,
+                .duration = 1min,
+                .released_bytes = 1'000'000};
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    record.series = {fmt::format("holder-{}", index % 20), mix_bits(index)};
+    ledger.merge(record);
+  }
+  EXPECT_LT(mallinfo2().uordblks, used_bytes + 250 * kRecordCount);
+  EXPECT_EQ(ledger.find_record(record.get_key())->released_bytes, record.released_bytes);
 }
 
 TEST(Ledger, AClientWithMostRecordsDisplacesOnlyItsOwn) {

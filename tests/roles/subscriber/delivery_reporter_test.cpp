@@ -192,6 +192,15 @@ TEST_F(DeliveryReporterTest, ASuspensionForALackOfRightsIsNoGap) {
   EXPECT_EQ(spans_[2].gap_packets + spans_[4].gap_packets, 0);
 }
 
+TEST_F(DeliveryReporterTest, AStoredReportIsNotSentAfterItsTotalsAreFinal) {
+  const WallTime end_time{1000h};
+  ReportResender resender;
+  resender.add_report(reporter_.create_unsent_report(now_, end_time).value());
+  EXPECT_EQ(resender.poll(now_ + 1s, end_time + 23h + 50min).size(), 1);
+  EXPECT_TRUE(resender.poll(now_ + 2s, end_time + 24h - 1min).empty());
+  EXPECT_TRUE(resender.get_reports().empty());
+}
+
 TEST_F(DeliveryReporterTest, ThePausesOfASparseFeedAreNoGaps) {
   run_for(500ms, false);
   merge_test_heartbeat(feed_, kEpoch, now_.time_since_epoch(), 0);
