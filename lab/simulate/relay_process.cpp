@@ -80,11 +80,12 @@ void RelayProcess::schedule_utilization_report(const Socket* instance) {
 void RelayProcess::report_host_utilization(CorePool& cores) {
   const Duration now = machine_.get_now();
   const ThreadTimes times{machine_.enter(), sockets_[0]->get_cpu().get_cpu_time(), read_run_queue_time()};
-  relay_->set_host_utilization(host_load_.measure_load(times, [&] {
+  const double host_load = host_load_.measure_load(times, [&] {
     const Duration total_time = scale_duration(now + kWarmUp, cores.get_core_count());
     const Duration idle_time = std::max(Duration{}, total_time - cores.read_busy_time(now));
     return CpuTicks{static_cast<uint64_t>(idle_time.count()), static_cast<uint64_t>(total_time.count())};
-  }));
+  });
+  relay_->set_host_utilization(host_load, host_load_.is_competing());
 }
 
 void RelayProcess::exit_when_drained(const Socket* instance, Duration timeout_time) {

@@ -19,6 +19,8 @@ class SelectorHost final : public SubscriberHost {
   void disconnect(PeerId peer) override { std::erase(dialled_peers, peer); }
   bool is_healthy(Instant /*now*/, PeerId /*edge*/) const override { return are_edges_healthy; }
   bool is_down(Instant /*now*/, PeerId /*edge*/) const override { return false; }
+  bool has_double_ticks(PeerId edge) const override { return static_cast<uint64_t>(edge) % 2 == 0; }
+  Instant get_heard_time(PeerId /*edge*/) const override { return kLongAgo; }
   bool reports_gateway_shortage(PeerId /*edge*/) const override { return false; }
   bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
   Duration get_margin(Instant /*now*/) const override { return are_edges_healthy ? 1s : 0s; }

@@ -14,8 +14,9 @@ void WorkerTuner::apply_sample(const NodeSample& sample) {
   const uint64_t previous_count = std::exchange(received_count_, sample.udp.received_datagrams);
   worker_.received_per_second = static_cast<double>(received_count_ - previous_count) / to_seconds(elapsed);
   if (worker_.role == Role::kEdge && worker_.worker_index == 0) {
-    relay_.set_host_utilization(std::max(host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks),
-                                         quota_ ? quota_->measure_usage(sample.time) : 0));
+    const double host_load = host_load_.measure_load(read_thread_times(sample.time), read_cpu_ticks);
+    relay_.set_host_utilization(std::max(host_load, quota_ ? quota_->measure_usage(sample.time) : 0),
+                                host_load_.is_competing());
   }
   worker_.competes_for_cores = host_load_.is_competing();
   worker_.has_spare_slack = slack_.add_sample(sample.time, worker_.delay, sample.status, sample.busy_fractions.front());

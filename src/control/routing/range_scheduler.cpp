@@ -392,7 +392,7 @@ void RangeScheduler::set_pulls(Instant now, PullList pulls) {
 }
 
 Duration RangeScheduler::get_update_interval() const {
-  return get_timeout() / (pulls_.size() > 1 || fault_since_ != kNever ? 8 : 2);
+  return get_timeout() / ((pulls_.size() > 1 || fault_since_ != kNever) && !share_.is_on_shared_host ? 8 : 2);
 }
 
 void RangeScheduler::stop(Instant now) {

@@ -40,6 +40,8 @@ class RangeScheduler {
     bool has_spare_cpu = true;
     // Without it, the feed takes the route of link state, and queries nobody for itself. See ChurnLimiter.
     bool may_search = true;
+    // Of a subscriber whose edges stall together. It reviews a fault less often, and waits longer for its own edge.
+    bool is_on_shared_host = false;
     bool passes_queries = true;  // Without it, a peer's query opens no feed.
   };
 

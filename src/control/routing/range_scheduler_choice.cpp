@@ -79,7 +79,7 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   if (current->is_overloaded() && other.is_overloaded() && current->has_supply()) return false;
   // An edge that answers late, and does not pass queries on, is still better than one that has fallen silent.
   if (policy_.has_common_last_mile && current->state.is_down && other.is_overloaded() && other.has_supply() &&
-      !other.state.is_failing && review.margin < get_delay() / 2 && review.margin > 0s)
+      !other.state.is_failing && review.margin < get_delay() / (share_.is_on_shared_host ? 3 : 2) && review.margin > 0s)
     return true;
   if (!other.has_supply())
     return current->state.condition == LinkCondition::kDraining && !current->has_supply() &&

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "core/base/error.h"
+#include "core/security/capabilities.h"
 
 namespace feedrelay {
 namespace {
@@ -48,7 +49,7 @@ int read_extension(SSL* ssl, unsigned /*type*/, unsigned /*context*/, const uint
 }  // namespace
 
 const SoftwareVersion& get_own_version() {
-  static const SoftwareVersion kVersion{FEEDRELAY_VERSION};
+  static const SoftwareVersion kVersion{FEEDRELAY_VERSION, kOwnCapabilities};
   return kVersion;
 }
 

@@ -41,6 +41,7 @@ void InputShard::apply_worker_load(Instant now) {
   feeds_.set_saturated(worker_.is_overloaded(now));
   feeds_.set_max_margin(worker_.get_max_input_margin());
   feeds_.set_short_of_cpu(worker_.is_short_of_cpu(now));
+  router_.set_competing(worker_.is_competing());
   router_.set_short_of_cpu(worker_.is_short_of_cpu(now));
 }
 

@@ -65,9 +65,10 @@ void LoadBoard::set_utilization(size_t worker_index, double busy_fraction) {
   loads_[worker_index].cpu_utilization = busy_fraction;
 }
 
-void LoadBoard::set_host_utilization(double busy_fraction) {
+void LoadBoard::set_host_utilization(double busy_fraction, bool is_competing) {
   const std::lock_guard lock(mutex_);
   host_utilization_ = busy_fraction;
+  totals_.is_competing = is_competing;
 }
 
 void LoadBoard::set_shard_count(size_t shard_count) {

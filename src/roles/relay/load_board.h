@@ -25,6 +25,7 @@ class LoadBoard {
     Instant cut_time = kLongAgo;
     std::optional<uint64_t> last_reference_site;
     uint64_t confirmation_count = 0;  // See UplinkMeter.
+    bool is_competing = false;        // As Scheduler::set_competing.
     bool is_full = false;  // Subscriptions are suspended, or the demand has reached the measured uplink rate.
   };
 
@@ -40,7 +41,7 @@ class LoadBoard {
   // Takes the loss of an edge's probes. Returns the demand while the UplinkMeter needs probes, and otherwise nullopt.
   std::optional<DataRate> exchange_probe_loss(double loss);
   void set_utilization(size_t worker_index, double busy_fraction);
-  void set_host_utilization(double busy_fraction);
+  void set_host_utilization(double busy_fraction, bool is_competing);
   void set_shard_count(size_t shard_count);
   WorkerLoad get_load() const;
   DataRate get_stream_rate() const;

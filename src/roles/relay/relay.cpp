@@ -308,7 +308,9 @@ void Relay::set_utilization(size_t worker_index, double busy_fraction) {
   state_->nodes.at(worker_index)->worker.set_utilization(busy_fraction);
 }
 
-void Relay::set_host_utilization(double busy_fraction) { state_->loads.set_host_utilization(busy_fraction); }
+void Relay::set_host_utilization(double busy_fraction, bool is_competing) {
+  state_->loads.set_host_utilization(busy_fraction, is_competing);
+}
 
 bool Relay::is_pacing(size_t worker_index) const { return state_->nodes.at(worker_index)->worker.is_pacing(); }
 

@@ -50,8 +50,8 @@ class Relay {
   NodeStatus get_status(Instant now, size_t worker_index) const;
   // `busy_fraction` is the share of the last few hundred milliseconds that the worker spent working.
   void set_utilization(size_t worker_index, double busy_fraction);
-  // As WorkerLoad::host_utilization. It may be called from any thread.
-  void set_host_utilization(double busy_fraction);
+  // As WorkerLoad::host_utilization and Scheduler::set_competing. It may be called from any thread.
+  void set_host_utilization(double busy_fraction, bool is_competing);
   // True if the worker's next deadline may be that of a rate limit, so that a late timer would cost throughput.
   bool is_pacing(size_t worker_index) const;
   // The first tick of an edge's worker that is not before `time`.

@@ -224,6 +224,7 @@ void RelayWorker::publish_load(Instant now) {
   if (std::exchange(confirmation_count_, totals.confirmation_count) != totals.confirmation_count)
     scheduler_.forget_congestion();
   scheduler_.set_node_full(totals.is_full);
+  scheduler_.set_competing(totals.is_competing);
   // Workers divide the uplink by their demand. The small constant lets an idle worker start.
   const DataRate minimum = totals.uplink_rate * 0.01;
   scheduler_.set_uplink_rate(totals.uplink_rate * ((entry.stream_rate + minimum) / (totals.stream_rate + minimum)),

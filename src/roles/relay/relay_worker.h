@@ -50,11 +50,16 @@ class RelayWorker {
     return scheduler_.is_overloaded() || scheduler_.has_lag(now) || scheduler_.has_late_input(now);
   }
   std::optional<Duration> get_max_input_margin() const { return scheduler_.get_max_input_margin(); }
+  bool is_competing() const { return scheduler_.is_competing(); }
   bool is_short_of_cpu(Instant now) const { return scheduler_.is_short_of_cpu(now); }
   void set_gateway_shortage(bool has_shortage) { scheduler_.set_gateway_shortage(has_shortage); }
   void set_probe_limit(bool is_enabled) { scheduler_.set_probe_limit(is_enabled); }
   // Call it before poll, and before is_overloaded.
-  void measure_input_wait(Instant now) { scheduler_.record_input_wait(now, get_input_wait(network_, now)); }
+  void measure_input_wait(Instant now) {
+    scheduler_.record_input_wait(now, get_input_wait(network_, now));
+    // Its siblings have stalled too, and their subscribers are about to hear them again.
+    endpoint_.set_busy(scheduler_.has_double_ticks() && scheduler_.has_late_input(now));
+  }
   void check_invariants() const { scheduler_.check_invariants(); }
   bool is_pacing() const { return scheduler_.is_pacing(); }
   Instant get_tick_time(Instant time) const { return scheduler_.get_tick_time(time); }

@@ -241,6 +241,7 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
 
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   for (const auto& [name, upstream] : upstreams_) {
+    upstream->get_link().set_competing(is_competing_);
     if (!upstream->review_health(now)) continue;
     has_health_changed = true;
     failure_count_ += upstream->get_link().is_healthy(now) ? 0 : 1;

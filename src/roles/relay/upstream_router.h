@@ -58,6 +58,8 @@ class UpstreamRouter {
   // As in Upstream, for the upstreams that exist.
   void set_dormant_interval(Instant now, Duration interval);
   // While this is set, link state is sent and routes are computed at a limited rate.
+  // As in LinkReceiver.
+  void set_competing(bool is_competing) { is_competing_ = is_competing; }
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter. Call review_churn before review.
   void review_churn(Instant now, size_t live_feed_count, bool is_late);
@@ -117,6 +119,7 @@ class UpstreamRouter {
   uint64_t route_version_ = 0;  // That of `link_states_`, as often as route_budget_ allows.
   RetryBudget route_budget_;
   bool is_short_of_cpu_ = false;
+  bool is_competing_ = false;
   ChurnLimiter churn_limiter_;
   Instant congestion_start_ = kNever;
   size_t failure_count_ = 0;         // Since the last review_churn.

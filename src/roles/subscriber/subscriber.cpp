@@ -365,6 +365,16 @@ class Subscriber::State final : public SubscriberHost {
     return peer != nullptr && peer->link && peer->link->has_gateway_shortage();
   }
 
+  bool has_double_ticks(PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    return peer != nullptr && peer->link && peer->link->has_double_ticks();
+  }
+
+  Instant get_heard_time(PeerId edge) const override {
+    const Peer* peer = find_peer(edge);
+    return peer != nullptr && peer->link ? peer->link->get_last_heard_time() : kLongAgo;
+  }
+
   Duration get_margin(Instant now) const override { return feed_.get_first_missing_slot(now) - now; }
 
   Duration get_delay() const override { return feed_.get_parameters().delay; }
@@ -454,7 +464,9 @@ class Subscriber::State final : public SubscriberHost {
     const bool is_paused = selector_->is_paused();
     const SiteBudget::Decision site = update_site(now);
     if (site.is_host_short) reporter_.note_host_shortage(now);
-    scheduler_.set_share({.has_room = !site.is_site_narrow, .may_search = !is_paused});
+    scheduler_.set_share({.has_room = !site.is_site_narrow,
+                          .may_search = !is_paused,
+                          .is_on_shared_host = selector_->is_on_shared_host()});
     // A rarely probed standby fails from one burst of loss, and may be the only edge that can still meet the slot.
     const auto is_up = [&](const auto& peer) { return peer->link && peer->link->is_healthy(now); };
     const bool needs_standby = needs_candidates() && get_margin(now) > 0s && std::ranges::none_of(peers_, is_up);
@@ -463,6 +475,7 @@ class Subscriber::State final : public SubscriberHost {
     for (const auto& peer : peers_) {
       if (!peer->link || peer->connection == nullptr) continue;
       peer->link->set_throttled(is_paused);
+      peer->link->set_on_shared_host(selector_->is_on_shared_host());
       peer->link->set_receiver_limited(now, site.keeps_source);
       peer->link->set_site_rate(site.rate);
       if (needs_standby) peer->restart_count = std::max(peer->restart_count, 1);

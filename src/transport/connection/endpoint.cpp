@@ -31,6 +31,10 @@ class Endpoint::State {
     if (acceptor_) acceptor_->set_utilization(busy_fraction);
   }
 
+  void set_busy(bool is_busy) {
+    if (acceptor_) acceptor_->set_busy(is_busy);
+  }
+
   Connection& dial(Instant now, const DialOptions& options, ConnectionHandler& handler) {
     FEEDRELAY_CHECK(!options.routes.empty() && options.routes.size() <= kMaxPaths);
     // Two draws, because one output of the generator would disclose its state and with it all later IDs.
@@ -178,6 +182,8 @@ bool Endpoint::is_revoked_or_expired(Instant now, const Identity& peer) const {
 void Endpoint::send_last_message(Bytes message) { state_->get_table().send_last_message(message); }
 
 void Endpoint::set_utilization(double busy_fraction) { state_->set_utilization(busy_fraction); }
+
+void Endpoint::set_busy(bool is_busy) { state_->set_busy(is_busy); }
 
 void Endpoint::receive(Instant now, const Route& route, std::span<const Datagram> datagrams) {
   state_->receive(now, route, datagrams);

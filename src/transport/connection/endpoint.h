@@ -84,6 +84,8 @@ class Endpoint final : public Node {
   void send_last_message(Bytes message);
   // The share of recent time that the worker was busy. While it stays near 1, fewer handshakes are accepted.
   void set_utilization(double busy_fraction);
+  // While `is_busy`, diallers are answered as if the input were late.
+  void set_busy(bool is_busy);
 
   void receive(Instant now, const Route& route, std::span<const Datagram> datagrams) override;
   // Constant time when nothing is due.

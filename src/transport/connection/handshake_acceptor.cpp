@@ -64,7 +64,7 @@ void HandshakeAcceptor::receive(Instant now, const Route& route, const Handshake
     const bool is_cookie_request = datagram.fragment.size() == 1;
     if (header.flight != Flight::kClientHello) {
       validate_address(now, route, header);
-    } else if (is_input_late(*environment_.network, now) &&
+    } else if ((is_busy_ || is_input_late(*environment_.network, now)) &&
                (is_cookie_request || now - last_enqueue_time_ < kBusyInterval)) {
       send_busy_cookie(now, route, header);
     } else {

@@ -68,6 +68,7 @@ class HandshakeAcceptor {
 
   // Lowers the rate of handshakes while the worker stays saturated, and raises it again afterwards.
   void set_utilization(double busy_fraction);
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
 
   // While input is waiting, handshakes start at the lowest rate only.
   void yield_to_input(Instant now);
@@ -132,6 +133,7 @@ class HandshakeAcceptor {
   absl::flat_hash_set<ConnectionId> busy_reply_ids_;  // Until busy_window_end_.
   Instant busy_window_end_ = kLongAgo;
   int handshakes_per_second_ = kHandshakesPerSecond;
+  bool is_busy_ = false;
   bool was_saturated_ = false;
 };
 

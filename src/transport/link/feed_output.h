@@ -43,6 +43,10 @@ class FeedOutput {
   // True if advance returns true at every tick, even without packets. The links then need no timers of their own.
   bool has_regular_ticks() const { return is_last_hop_ && feed_.get_parameters().delay > kLongDelay; }
   Duration get_tick_period() const;
+  // True if the packets of two ticks take at most half of one send, which then costs far more than they do.
+  bool allows_double_ticks() const;
+  // From the next tick on.
+  void set_double_ticks(bool has_double_ticks) { has_double_ticks_ = has_double_ticks; }
   // Makes the next batch sendable if it is full or has waited long enough, and returns true if so.
   // Without `has_spare_cpu`, even packets that are nearly due wait for their batch.
   bool advance(Instant now, bool has_spare_cpu);
@@ -75,6 +79,7 @@ class FeedOutput {
 
   Feed& feed_;
   bool is_last_hop_;
+  bool has_double_ticks_ = false;
   Duration tick_phase_;
   Instant tick_time_ = kLongAgo;  // The next regular tick.
   std::vector<Reader> readers_;

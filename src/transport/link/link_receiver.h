@@ -48,6 +48,10 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
   // neither asks for frequent probes nor repeats its reports quickly.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // The upstream shares a host with many others, which all stall together. Repetitions then back off from the first on.
+  void set_on_shared_host(bool is_on_shared_host) { is_on_shared_host_ = is_on_shared_host; }
+  // This end competes for cores. The time for which a message waits in its socket is then no delay of the path.
+  void set_competing(bool is_competing) { is_competing_ = is_competing; }
   // A dormant link sends no reports, so its upstream stops probing it. It is not polled, and its health is unknown.
   void set_dormant(Instant now, bool is_dormant);
   bool is_dormant() const { return is_dormant_; }
@@ -106,6 +110,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   uint64_t get_lost_bytes() const;
   // Towards this end, on the path where it is shortest. A longer route does not count.
   Duration get_inbound_queue_delay() const;
+  // True if the last progress message has announced Scheduler::has_double_ticks.
+  bool has_double_ticks() const;
   bool has_gateway_shortage() const { return has_gateway_shortage_; }
   Instant get_lossy_time() const { return loss_check_.get_lossy_time(); }
   LinkCondition get_condition() const { return condition_; }
@@ -189,6 +195,8 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   bool is_in_large_mesh_ = false;
   bool has_gateway_shortage_ = false;
   bool is_throttled_ = false;
+  bool is_on_shared_host_ = false;
+  bool is_competing_ = false;
   bool is_dormant_ = false;
   bool is_receiver_limited_ = false;
   Instant queue_time_ = kLongAgo;  // When a progress message last showed a queue on every path.

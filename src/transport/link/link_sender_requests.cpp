@@ -117,7 +117,9 @@ bool LinkSender::receive_message(Instant now, size_t path_index, Bytes message) 
   // The report that shows a full queue also requests what it has dropped, which must not leave at the previous rate.
   if (!had_round_trip || (!was_limited && is_limited())) update_load(now);
   const Path& path = paths_.get_path(path_index);
-  if (had_round_trip && has_live_streams() &&
+  // A stall of a shared host would otherwise double the sends of all its edges.
+  const bool follows_stall = scheduler_.has_double_ticks() && scheduler_.has_late_input(now);
+  if (had_round_trip && has_live_streams() && !follows_stall &&
       now - path.get_confirmed_time() >
           path.get_round_trip() + get_announced_interval() * 5 / 2 + connection_.get_message_wait())
     progress_loss_time_ = now;

@@ -69,7 +69,7 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   add(sum.slack_loss, to_seconds(slack_loss - explained_loss));
   add(sum.input_wait_growth, to_seconds(sample.input_wait - previous.input_wait));
   if (sample.slack) lag_ = std::max<Duration>(*sum.max_slack - *sample.slack - sum.explained_loss, 0s);
-  if (sum.duration < kMeasurementTime) return;
+  if (sum.duration < (2 * sum.uplink_seconds > sum.seconds ? kMeasurementTime : sample.cpu_measurement_time)) return;
 
   // Shedding does not remove the input that waits, and each second of it costs the same slack as those before.
   const double loss_rate = std::min(to_seconds(lag_) / to_seconds(now - busy_since_), 0.9);

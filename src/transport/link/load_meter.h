@@ -38,6 +38,8 @@ class LoadMeter {
     Duration input_wait{};  // Of the oldest unread datagram.
     // A backlog of input waits at the upstream, so what waits in the socket is only a burst.
     bool is_input_held_upstream = false;
+    // How long a lack of CPU time has to last before it is a measurement of the capacity.
+    Duration cpu_measurement_time = kMeasurementTime;
   };
 
   void record_poll(Instant now, Backlog backlog, Duration tick_period);

@@ -48,6 +48,8 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   bool reports_gateway_shortage(PeerId edge) const override {
     return links.contains(edge) && links.at(edge).remote->has_gateway_shortage;
   }
+  bool has_double_ticks(PeerId /*edge*/) const override { return false; }
+  Instant get_heard_time(PeerId /*edge*/) const override { return kLongAgo; }
   bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
   Duration get_margin(Instant /*now*/) const override { return margin.value_or(get_delay()); }
   Duration get_delay() const override;

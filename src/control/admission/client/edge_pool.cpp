@@ -23,6 +23,9 @@ constexpr Duration kStandbyRenewalInterval = 1s;
 constexpr Duration kAmpleStandbyRenewalInterval = 5s;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMinAmpleRoundTrip = 70ms;
+// Includes the sleep of an edge between two wake-ups, and its wait for a core.
+constexpr Duration kMinSharedHostRoundTrip = 130ms;
+constexpr Duration kSharedHostMemory = 30s;
 constexpr int kAmpleRoundTripCount = 16;
 constexpr Duration kMaxAmpleRetransmitDelay = 500ms;
 constexpr uint32_t kMinUnansweredClaims = 4;
@@ -279,7 +282,17 @@ void EdgePool::update_suspension(Instant now, const EdgeSession& session, const 
   }
 }
 
+// An overloaded edge announces another interval, and has not left its host for that.
+void EdgePool::review_hosts(Instant now) {
+  for (const EdgeSession& session : sessions_) {
+    if (host_.has_double_ticks(session.peer) || (is_on_shared_host_ && host_.is_overloaded(now, session.peer)))
+      shared_host_time_ = now;
+  }
+  is_on_shared_host_ = now - shared_host_time_ < kSharedHostMemory;
+}
+
 Duration EdgePool::get_round_trip() const {
+  if (is_on_shared_host_) return std::max(round_trip_, kMinSharedHostRoundTrip);
   return !ticket_.empty() && host_.get_delay() >= kAmpleDelay ? std::max(round_trip_, kMinAmpleRoundTrip) : round_trip_;
 }
 

@@ -128,6 +128,11 @@ class EdgePool {
   Duration get_response_timeout() const;
   // True if a failover may spend delay to save the edges' CPU time.
   bool has_spare_time() const;
+  // Reviews is_on_shared_host.
+  void review_hosts(Instant now);
+  // True if an edge has recently competed for the cores of its host. Its siblings probably share them. Each answer then
+  // waits for a wake-up, and a handshake takes as much CPU time as seconds of a subscription.
+  bool is_on_shared_host() const { return is_on_shared_host_; }
 
  private:
   enum class Origin : uint8_t { kPlaced, kRecommended, kRoutine };
@@ -152,6 +157,8 @@ class EdgePool {
   Denial suspension_ = Denial::kNone;
   Instant denial_time_ = kNever;
   bool is_throttled_ = false;
+  bool is_on_shared_host_ = false;
+  Instant shared_host_time_ = kLongAgo;
   bool needs_admission_ = false;
   std::map<std::string, RetryBudget> retry_budgets_;  // By edge. A missing one is full.
   Buffer ticket_;

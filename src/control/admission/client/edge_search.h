@@ -55,6 +55,9 @@ class EdgeSearch {
   bool dial_edge(Instant now, bool includes_failed);
   void defer_handshakes(Instant now, const EdgeSession& probe);
   void start_handshakes(Instant now);
+  // True if a connected edge has been heard since `time`, and may still deliver.
+  bool has_answering_edge(Instant now, Instant time) const;
+  void search_on_shared_host(Instant now);
   void end_source_search(Instant now);
 
   EdgePool& pool_;

@@ -71,6 +71,7 @@ class Selector final : public EdgeSelector {
   std::string_view get_suspension_reason() const override { return get_reason_name(suspension_); }
 
   bool is_paused() const override { return pool_.is_throttled(); }
+  bool is_on_shared_host() const override { return pool_.is_on_shared_host(); }
 
   void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) override {
     for (EdgeSession& session : pool_.get_sessions())
@@ -276,13 +277,16 @@ class Selector final : public EdgeSelector {
     wakeup_.schedule(verdict_deadline_);
   }
 
-  // A claim tells a restarted edge from one that lacks the feed, and renews a lease that an outage has ended.
+  // A claim tells a restarted edge from one that lacks the feed, and renews a lease that an outage has ended. The
+  // stall of a shared host changes the health of all links at once, so there the regular renewals do that.
   void review_health(Instant now) {
     for (EdgeSession& session : pool_.get_sessions()) {
       const bool is_healthy = session.is_connected && host_.is_healthy(now, session.peer);
-      if (std::exchange(session.is_healthy, is_healthy) != is_healthy && session.is_connected) session.send_time = now;
+      const bool has_changed = std::exchange(session.is_healthy, is_healthy) != is_healthy;
+      if (has_changed && session.is_connected && !pool_.is_on_shared_host()) session.send_time = now;
     }
     pool_.review_silence(now);
+    pool_.review_hosts(now);
   }
 
   void assign_claims(Instant now) {
@@ -416,7 +420,9 @@ class Selector final : public EdgeSelector {
     const bool is_backing_off = fallback_.update(now);
     assign_claims(now);
     const SearchPause::Status status = review_overloads(now);
-    pool_.set_throttled(!is_backing_off && pause_.update(now, status, random_));
+    const bool is_paused = !is_backing_off && pause_.update(now, status, random_);
+    // On a shared host, searches are cheap and every edge is overloaded after a stall. A pause would only hide a crash.
+    pool_.set_throttled(is_paused && !(pool_.is_on_shared_host() && status.margin > 0s));
     // Between two pauses for late gateways, the standby is enough to leave a faulty primary edge.
     const bool tries_only_standby =
         !is_backing_off && status.has_starved_edge && !status.has_supplied_edge && has_standby(now);
@@ -454,7 +460,7 @@ class Selector final : public EdgeSelector {
     const bool lacks_source = needs_source && !(may_wait && search_.defers_source_search(now));
     if (lacks_source) search_end_ = now + host_.get_delay();
     // Edges that had to be replaced have spent the margin for another search, so this one goes on to find a standby.
-    if (lacks_source || (now < search_end_ && !has_standby(now) &&
+    if (lacks_source || (now < search_end_ && !has_standby(now) && !pool_.is_on_shared_host() &&
                          (search_.has_recent_attempt(now) || search_.is_short_of_time(now)))) {
       search_.search_source(now);
     } else if (standby == nullptr) {

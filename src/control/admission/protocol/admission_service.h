@@ -92,6 +92,10 @@ class SubscriberHost : public AdmissionHost {
   virtual bool is_overloaded(Instant now, PeerId edge) const = 0;
   // True if the edge has last reported LinkProgress::has_gateway_shortage.
   virtual bool reports_gateway_shortage(PeerId edge) const = 0;
+  // True if the edge has last announced double ticks, and so competes for the cores of its host.
+  virtual bool has_double_ticks(PeerId edge) const = 0;
+  // When the edge's link last received a progress message or media.
+  virtual Instant get_heard_time(PeerId edge) const = 0;
   // Until the slot of the oldest missing packet.
   virtual Duration get_margin(Instant now) const = 0;
   // The network's delay, or a default until an edge has told it.
@@ -113,6 +117,8 @@ class EdgeSelector : public AdmissionService {
   virtual std::string_view get_suspension_reason() const = 0;
   // True while the region has no CPU time for searches. The subscriber then costs it less than one that is served.
   virtual bool is_paused() const = 0;
+  // As in EdgePool.
+  virtual bool is_on_shared_host() const { return false; }
   // The subscriber now takes the feed from `current`, and some of its packets from any other of `pulled_edges`. The
   // selector claims capacity there.
   virtual void set_sources(Instant now, std::optional<PeerId> current, std::span<const PeerId> pulled_edges) = 0;
