@@ -43,7 +43,7 @@ if(NOT FEEDRELAY_SANITIZERS)
   endfunction()
 
   file(GLOB fault_paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.toml)
-  foreach(name gateway-deficit short-edge-deficit site-short-of-cpu venue-host-stays-behind)
+  foreach(name crash-on-shared-host gateway-deficit short-edge-deficit site-short-of-cpu venue-host-stays-behind)
     list(APPEND fault_paths ${PROJECT_SOURCE_DIR}/scenarios/shortage/${name}.toml)
   endforeach()
   file(GLOB regression_paths CONFIGURE_DEPENDS lab/simulate/regressions/*.toml)

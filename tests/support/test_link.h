@@ -32,6 +32,7 @@ class RecordingConnection final : public Connection {
     ++batch_count;
     if (!trailing_message.empty()) send_message(path_index, trailing_message);
   }
+  uint64_t get_capabilities() const override { return capabilities; }
   void enable_media_input() override {}
   void close(CloseReason /*reason*/) override {}
 
@@ -40,6 +41,7 @@ class RecordingConnection final : public Connection {
   std::vector<Buffer> messages;
   std::vector<PacketRef> packets;
   size_t batch_count = 0;
+  uint64_t capabilities = 0;
 
  private:
   Route route_;

@@ -57,9 +57,9 @@ class UpstreamRouter {
 
   // As in Upstream, for the upstreams that exist.
   void set_dormant_interval(Instant now, Duration interval);
-  // While this is set, link state is sent and routes are computed at a limited rate.
   // As in LinkReceiver.
   void set_competing(bool is_competing) { is_competing_ = is_competing; }
+  // While this is set, link state is sent and routes are computed at a limited rate.
   void set_short_of_cpu(bool is_short_of_cpu) { is_short_of_cpu_ = is_short_of_cpu; }
   // See ChurnLimiter. Call review_churn before review.
   void review_churn(Instant now, size_t live_feed_count, bool is_late);

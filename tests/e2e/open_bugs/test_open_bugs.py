@@ -1,4 +1,4 @@
-"""Runs the scripts of this directory, each of which shows a bug of docs/known-issues.md on real processes.
+"""Runs the scripts of this directory, which show bugs on real processes. Those of BUGS are in docs/known-issues.md.
 
 FEEDRELAY_TEST_CONTROL=1 leaves each bug's trigger out, so that the scripts pass.
 """
@@ -30,6 +30,11 @@ BUGS = {
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
 }
+FIXED_BUGS = [
+    "lead_of_earlier_copy_is_lost",
+    "outage_after_window_end_is_billed",
+    "replay_with_future_end_is_complete_early",
+]
 
 
 def skip_unless_supported():
@@ -42,7 +47,8 @@ def skip_unless_supported():
 
 
 @pytest.mark.parametrize(
-    "script_name", [pytest.param(name, marks=pytest.mark.xfail(reason=reason)) for name, reason in BUGS.items()]
+    "script_name",
+    [pytest.param(name, marks=pytest.mark.xfail(reason=reason)) for name, reason in BUGS.items()] + FIXED_BUGS,
 )
 def test_the_promise_holds(script_name, tmp_path):
     skip_unless_supported()

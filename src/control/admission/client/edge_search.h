@@ -57,6 +57,8 @@ class EdgeSearch {
   void start_handshakes(Instant now);
   // True if a connected edge has been heard since `time`, and may still deliver.
   bool has_answering_edge(Instant now, Instant time) const;
+  // Follows a handshake on a shared host.
+  void postpone_handshakes(Instant now);
   void search_on_shared_host(Instant now);
   void end_source_search(Instant now);
 
