@@ -46,6 +46,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Surviving a slow host](slow-host.md)
 - [A thousand nodes on one machine](thousand-nodes.md)
 - [Small edges on a shared host](shared-host-edges.md)
+- [The cost of slow feeds on many small edges](slow-feed-cost.md)
 
 ## Speed
 

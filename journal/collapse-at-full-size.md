@@ -39,4 +39,6 @@
 
 ## Next
 
+The trigger has since been [removed for edges with double ticks](bugs/handshakes-sustain-a-collapse.md). For a lasting shortage, the following still holds.
+
 Make shedding free CPU time: idle probes for a stream whose feed is suspended, and a back-off for an edge's unanswered reports and queries. Bound a cut by the CPU time that the node still gets, relative to what that load took before.
