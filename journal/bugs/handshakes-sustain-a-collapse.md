@@ -43,7 +43,7 @@ send 28,000 batches of two packets a second.
 - Bounding only the handshakes. That ended the collapse at the crash, but after a stall the probes and repetitions alone filled the host: 962,043 packets missed and 90% suspended.
 - Not asking a gateway in a busy region. A subscriber whose candidates had all crashed waited for 2.4 s.
 - A model-run review found that a subscriber of an overloaded edge might never search again, that busy edges were never dialled, and that a restarted edge was noticed
-  seconds late. All three are fixed, and were found by reading only. They have no tests of their own.
+  seconds late. All three are fixed. `SharedHostTest` covers the first and the last, and the second has no test.
 
 **Test.** `scenarios/shortage/crash-on-shared-host.toml`. Seeds 1 to 3 missed 20,628, 18,197 and 41,428 of about 190,000 packets before, with 55 to 58% suspended, and now none.
 Four of twelve other seeds missed 1 to 221 before the review's fixes. [Performance](../../docs/performance.md) has the full size.

@@ -48,9 +48,11 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   bool reports_gateway_shortage(PeerId edge) const override {
     return links.contains(edge) && links.at(edge).remote->has_gateway_shortage;
   }
-  bool has_double_ticks(PeerId /*edge*/) const override { return false; }
-  Instant get_heard_time(PeerId /*edge*/) const override { return kLongAgo; }
-  bool is_overloaded(Instant /*now*/, PeerId /*edge*/) const override { return false; }
+  bool has_double_ticks(PeerId /*edge*/) const override { return has_edges_on_shared_host; }
+  Instant get_heard_time(PeerId edge) const override { return links.at(edge).probe_time; }
+  bool is_overloaded(Instant now, PeerId edge) const override {
+    return !is_down(now, edge) && links.at(edge).remote->reports_overload;
+  }
   Duration get_margin(Instant /*now*/) const override { return margin.value_or(get_delay()); }
   Duration get_delay() const override;
   bool needs_candidates() const override { return has_impaired_edges || lacks_source; }
@@ -94,6 +96,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   std::optional<CloseReason> rejection;  // Of every subscriber's handshake.
   double utilization = 0;
   bool has_gateway_shortage = false;
+  bool reports_overload = false;
   std::optional<double> payload_bytes = 1316;  // Of every feed. Empty while they are off the air.
   std::string off_air_feed;
   size_t sent_bytes = 0;
@@ -102,6 +105,7 @@ class FakeHost final : public RelayAdmissionHost, public SubscriberHost {
   std::optional<PeerId> pulled_peer;
   Instant query_time = kNever;
   bool lacks_source = false;
+  bool has_edges_on_shared_host = false;
   std::optional<Duration> margin;  // By default the whole delay.
   Instant delivery_time = kNever;
   Duration longest_outage{};
