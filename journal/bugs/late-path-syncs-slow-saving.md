@@ -19,12 +19,23 @@ Three runs of `6e13a68d` with 1.6 to 5.9% of steal took 26 to 30 s, and missed 3
 **Invariant.** The reaction to lateness must not consume the resource that is short. The spool measured lateness at the archives. Their reports are
 up to 0.5 s old across an ocean even without a fault, and older when their disks are slow, so the syncs fed their own trigger.
 
-**Fix.** A live path that still advances causes syncs only while the ingests lack input of 0.5 s too (`PublicationState::ingested_time`). An ingest's requests
-do not depend on any disk, and what it has received has left the publisher's host. A live path that has stopped is synced as before.
+**Attempt.** `bab3356c` synced for a live path that still advances only while the ingests lacked input of 0.5 s too. `c184f53a` then let fetches wait for a late live path again.
+Alternately with the release, on a guest with a slower disk:
+
+| Code | Longest time until saved | Publishers' CPU seconds | Share of time waiting for the disk | Steal |
+|---|---|---|---|---|
+| `a05c8c93` | 7.2, 10.7 and 4.1 s | 71, 82 and 76 | 6.1, 7.0 and 4.4% | 0, 1.4 and 1.9% |
+| With both | 38.9, 19.3 and 20.7 s | 134, 124 and 119 | 12.9, 8.0 and 10.2% | 3.9, 0.1 and 0.7% |
+
+The two were not measured one by one. From reading:
+
+- The wait of fetches explains the 19 to 21 s. Packets from just before the gateways' crash are offered only at an age of 3 s, after an archive has failed. At 5 s they become backlog, which pauses for up to 15 s.
+  The runs above that seemed to clear it did not contain it.
+- The publishers' CPU time probably comes from two range sets that each poll built before it tested the cheap conditions.
 
 **Rejected.** A bound on the share of time in syncs. A longer interval still writes every byte, and 64 spools with a twentieth each take as much of a disk as three archives.
 
-**Cost.** If a power loss takes the publisher and its ingests together while the backbone is late, it costs that lateness, up to 3 s, as in 0.3.0.
+**Resolution.** Both are reverted, and spools sync as in the release, which is the only rule that has saved in time at full size.
+So a power loss while the live path is late again costs up to 3 s, and `APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` is an expected failure.
 
-**Tests.** `SpoolFilesTest.LateArchivesCauseSyncsOnlyIfTheIngestsAreLateToo` and `PairedLinkTest.TheIngestedTimeFollowsTheIngestsAndNotTheGateways`.
-`APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` still passes.
+**Next.** Measure `bab3356c` by itself, with the cheap conditions first.

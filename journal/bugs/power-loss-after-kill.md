@@ -20,3 +20,5 @@ The test passes, also with a cut of the live path alone. The first 0.6 s after a
 (`SpoolFiles.APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds`). The cost is two syncs a second, and a write of the whole feed, while the path is that late.
 The new timing changed seed 0 of `RandomFaults.SavedPacketsAreLostWithoutSyncs`, whose archives ignore syncs. It then reported the gaps of epochs that all archives had lost in another order,
 as seeds 33 and 34 did before. Nothing is stored that could order those, so that control no longer checks the order of gaps.
+
+**Undone.** Those syncs [slowed saving on a busy host](late-path-syncs-slow-saving.md), so the test is an expected failure again.

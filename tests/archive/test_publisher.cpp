@@ -85,13 +85,8 @@ void TestPublisher::publish(PayloadId id, Duration age, uint8_t rtp_step) {
   if (is_accepted) publication_->epochs[epoch].air_time.add(air_end_.value_or(header.timestamp), header.timestamp);
   air_end_ = is_accepted ? std::optional(header.timestamp) : std::nullopt;
   saver_->add_packet(cluster_.network.get_time(), header, payload);
-  if (has_live_path) send_live(header, id);
-}
-
-void TestPublisher::send_live(const PacketHeader& header, PayloadId id) {
-  const Buffer payload = make_id_payload(id);
   for (const TestCluster::ArchiveHost& host : cluster_.archives) {
-    if (!host.is_recording) continue;
+    if (!has_live_path || !host.is_recording) continue;
     FeedTap& tap = host.archive->get_tap();
     send_to_tap(tap, TestCluster::kFeed, header, payload);
     tap.on_epoch_start(TestCluster::kFeed, epoch, 0);

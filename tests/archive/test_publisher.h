@@ -24,8 +24,6 @@ class TestPublisher {
   void stand_by();
   // `age` is the time since the payload arrived.
   void publish(PayloadId id, Duration age = {}, uint8_t rtp_step = 0);
-  // Passes a packet to the archives' taps.
-  void send_live(const PacketHeader& header, PayloadId id);
   // As the packet that publish will get after `index` others, once `wait` has passed.
   void write_ahead(PayloadId id, size_t index, Duration wait, bool is_keyframe_final);
   // Counts the time since the last packet as air time, as during the silence of an encoder.

@@ -51,7 +51,7 @@ void BacklogLimiter::update(Instant now, const Sample& sample) {
   live_start_time_ = sample.live_lag ? std::optional(live_start_time_.value_or(now)) : std::nullopt;
   had_live_path_ |= sample.live_lag && !sample.has_backlog;
   is_live_path_saving_ = sample.has_backlog && sample.live_lag && sample.recent_save_lag < kFetchLag;
-  if (sample.live_lag > kMaxLiveLag) return pause_backlog(now, sample);
+  if (sample.has_backlog && sample.live_lag > kMaxLiveLag) return pause_backlog(now, sample);
   late_start_time_.reset();
   is_paused_ = limits_recent_packets_ = false;
   if (sample.has_backlog && is_awaiting_live_path(now)) {
@@ -87,7 +87,7 @@ void BacklogLimiter::pause_backlog(Instant now, const Sample& sample) {
   if (!late_start_time_) {
     late_start_time_ = now;
     // The backlog is the cause only if it has run beside a timely live path. After a cut, the catch-up is.
-    const bool is_sending = sample.has_backlog && sample.send_rate > sample.input_rate * kMinBaseRateFraction;
+    const bool is_sending = sample.send_rate > sample.input_rate * kMinBaseRateFraction;
     const Instant start_time = std::max(pause_time_ + kMaxLiveLag, idle_time_);
     has_met_bottleneck_ |= is_sending && now - start_time > sample.live_lag;
     set_base_rate(std::min(sample.send_rate, rate_limit_) * kLateRateFraction, sample);
@@ -98,7 +98,7 @@ void BacklogLimiter::pause_backlog(Instant now, const Sample& sample) {
   is_paused_ = excess < 0s;
   const bool is_spool_too_slow =
       sample.recent_save_lag > kMaxRecentSaveLag && now - sample.congestion_time < kMaxRecentSaveLag;
-  limits_recent_packets_ = is_paused_ && sample.has_backlog && (limits_recent_packets_ || is_spool_too_slow);
+  limits_recent_packets_ = is_paused_ && (limits_recent_packets_ || is_spool_too_slow);
 }
 
 void BacklogLimiter::set_base_rate(DataRate rate, const Sample& sample) {

@@ -7,7 +7,7 @@ namespace {
 
 // A packet is recent for this long, unless it was published while the archives were unreachable. Others are backlog.
 constexpr Duration kRecentPacketAge = 5s;
-// A late live path gets this long to deliver a packet, because fetching it would keep the path late.
+// Beside a backlog, a late live path gets this long to deliver a packet, because fetching it would keep the path late.
 // A fetch can then still save it within 5 s.
 constexpr Duration kLateOverdueAge = 3s;
 // Archives are reachable for about this long before they have answered: a handshake, an offer and an update interval.
@@ -66,7 +66,7 @@ void BacklogScheduler::update(Instant now, std::span<const ArchiveView> archives
 }
 
 void BacklogScheduler::set_priority(Instant now, FetchRequest& request) const {
-  if ((!has_backlog(now) && limiter_.get_rate_limit() >= kUnlimitedRate) || !limiter_.is_active()) return;
+  if (!has_backlog(now) || !limiter_.is_active()) return;
   const RangeSet recent = select_recent_packets(now, outage_time_);
   request.is_urgent = request.stream.epoch == spool_.get_current_epoch() && !recent.is_empty() &&
                       request.range.begin >= recent.get_bounds().begin;

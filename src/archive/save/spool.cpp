@@ -413,29 +413,23 @@ bool Spool::needs_sync(Instant now) const {
   return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
 }
 
-// Empty unless an old packet has no copy at an archive. Archives are late if their disks or hosts are busy, and syncs
-// would then make them later. So a live path that still advances needs syncs only for input that has not left this
-// host, and only as often as the same bound on the loss requires.
-std::optional<Duration> Spool::find_only_copy_sync_interval(Instant now) const {
-  if (tentative_.get_start_time() < now - kLiveStallTimeout) return kOnlyCopySyncInterval;
-  if (!current_epoch_) return {};
+// True if an old packet has no copy at an archive. A live path that is only late may be due to a busy disk, and syncs
+// would slow that disk further.
+bool Spool::has_only_copy(Instant now) const {
+  if (tentative_.get_start_time() < now - kLiveStallTimeout) return true;
+  if (!current_epoch_ || now - live_progress_time_ < kLiveStallTimeout) return false;
   const RangeSet undelivered = select_unsaved(*current_epoch_, {{live_end_, kEndOfSequences}});
-  if (undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty()) return {};
-  if (now - live_progress_time_ >= kLiveStallTimeout) return kOnlyCopySyncInterval;
-  if (publication_ != nullptr && now - publication_->ingested_time < kLiveStallTimeout) return {};
-  return kLiveStallTimeout;
+  return !undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty();
 }
 
 // Returns when to call it again.
 Instant Spool::sync_only_copy(Instant now) {
-  const std::optional<Duration> interval =
-      log_.has_unsynced_commit() ? find_only_copy_sync_interval(now) : std::nullopt;
-  if (!interval) return kNever;
-  if (now >= only_copy_sync_time_ + *interval) {
+  if (!log_.has_unsynced_commit() || !has_only_copy(now)) return kNever;
+  if (now >= only_copy_sync_time_ + kOnlyCopySyncInterval) {
     only_copy_sync_time_ = now;
     log_.start_sync();
   }
-  return log_.has_unsynced_commit() ? only_copy_sync_time_ + *interval : kNever;
+  return log_.has_unsynced_commit() ? only_copy_sync_time_ + kOnlyCopySyncInterval : kNever;
 }
 
 Instant Spool::poll(Instant now) {

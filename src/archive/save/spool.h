@@ -101,7 +101,7 @@ class Spool {
   void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
-  std::optional<Duration> find_only_copy_sync_interval(Instant now) const;
+  bool has_only_copy(Instant now) const;
   Instant sync_only_copy(Instant now);
   Duration measure_clock_lag(Duration host_offset) const;
   void count_discarded_input(Instant now, WallTime wall_time);

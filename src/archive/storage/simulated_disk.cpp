@@ -219,7 +219,6 @@ Result<> SimulatedFileSystem::sync(const std::string& name) {
     const Extent unsynced{file->synced_size, file->bytes.size() - file->synced_size};
     file->synced_size = file->bytes.size();
     usage_.transferred_bytes += unsynced.size;
-    ++total_sync_count_;
     ++usage_.sync_count;
     if (random_.draw_fraction() >= conditions.sync_failure_fraction) return {};
     file->volatile_extents.push_back(unsynced);

@@ -51,8 +51,6 @@ class SimulatedFileSystem final : public FileSystem {
   // After `count` more calls, every call fails without effect, as if the process had died.
   void set_remaining_calls(uint64_t count) { remaining_calls_ = count; }
   uint64_t get_used_bytes() const;
-  // Since the file system was created.
-  uint64_t get_sync_count() const { return total_sync_count_; }
   // Since the last call.
   DiskUsage take_usage() { return std::exchange(usage_, {}); }
   Random& get_random() { return random_; }
@@ -84,7 +82,6 @@ class SimulatedFileSystem final : public FileSystem {
 
   Random random_;
   DiskUsage usage_;
-  uint64_t total_sync_count_ = 0;  // Of files.
   uint64_t remaining_calls_ = std::numeric_limits<uint64_t>::max();
   uint64_t next_inode_ = 0;
   std::map<uint64_t, File> files_;

@@ -94,7 +94,6 @@ struct PublicationState {
   std::vector<StandbyRun> other_standby_runs;  // As the ingests have named them.
   // The tentative epoch whose input still waits for its sequence numbers. Only a later publisher saves that.
   std::optional<EpochId> waiting_epoch;
-  Instant ingested_time = kLongAgo;  // An ingest has requested no input that arrived before this time.
   // Until this is set no packet leaves the host, and afterwards no timestamp_correction changes.
   bool are_timestamps_final = false;
   uint64_t discarded_early_count = 0;  // The packets whose final timestamps precede the grant.

@@ -122,7 +122,6 @@ class Publisher::State final : public FeedProvider {
       }
       review_replies(now);
       if (is_accepted_) record_air_time();
-      update_ingested_time();
       update_unaired_input(now);
       review_uplinks(now);
       feed_.expire(now);
@@ -691,14 +690,6 @@ class Publisher::State final : public FeedProvider {
       const std::optional<PublishReply> reply = session->get_reply();
       if (reply && reply->verdict.decision == Decision::kAccepted)
         stamper_.record_air_time(session->get_acceptance_time(), std::min(reply->request_time, finish_time_));
-    }
-  }
-
-  void update_ingested_time() {
-    Instant& time = stamper_.get_publication().ingested_time;
-    for (const auto& session : sessions_) {
-      if (const Instant slot = session->get_requested_slot(); slot != kNever)
-        time = std::max(time, slot - feed_.get_parameters().delay);
     }
   }
 

@@ -47,8 +47,6 @@ class PublisherSession final : public ConnectionHandler {
   Instant get_refusal_time() const { return refusal_time_; }
   // When it was first dialled, or last answered without a refusal. kLongAgo if it has refused since.
   Instant get_response_time() const { return response_time_; }
-  // The slot of the first packet that the ingest lacks and can still use. kNever unless it pulls the feed.
-  Instant get_requested_slot() const { return sender_ ? sender_->get_requested_slot() : kNever; }
   LinkStatus get_status(Instant now) const;
   // `is_paired`: the feed has a standby, which needs frequent requests from both publishers.
   Instant poll(Instant now, Duration delay, bool is_paired);

@@ -45,8 +45,6 @@ class LinkSender {
 
   DataRate get_demand() const { return load_.demand; }
   bool has_live_streams() const { return load_.demand.bytes_per_second > 0; }
-  // On a link with one feed: the slot from which the peer has last requested it, or kNever without a live stream.
-  Instant get_requested_slot() const { return streams_.empty() ? kNever : streams_.front()->get_demand().first_slot; }
   LinkStatus get_status() const;
 
  private:

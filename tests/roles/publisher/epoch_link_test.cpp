@@ -237,22 +237,5 @@ TEST_F(HandoverLinkTest, BothPublishersOfAPartitionRecordLinksWithTheWinnersTerm
   EXPECT_EQ(main_.verdict.reason, "feed_in_use");
 }
 
-TEST_F(PairedLinkTest, TheIngestedTimeFollowsTheIngestsAndNotTheGateways) {
-  const auto measure_max_lag = [this] {
-    Duration lag{};
-    for (int index = 0; index < 100; ++index) {
-      encode_for(10ms);
-      lag = std::max(lag, network_.get_time() - main_.publication->ingested_time);
-    }
-    return lag;
-  };
-  encode_for(2s);
-  EXPECT_LT(measure_max_lag(), 300ms);
-  cut_links_ = {{kIngest0, kGateway}, {kIngest1, kGateway}};
-  EXPECT_LT(measure_max_lag(), 300ms);
-  cut_off(kMain);
-  EXPECT_GE(measure_max_lag(), 1s);
-}
-
 }  // namespace
 }  // namespace feedrelay
