@@ -141,6 +141,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [The independent check](independent-check.md)
 - [Separate machines' failures on one machine](namespaces.md)
 - [The tournament and its surge on separate machines](time-table-on-machines.md)
+- [CI on eight cores](ci-on-eight-cores.md)
 - [Contradictions between the documents of 0.2.0](promise-contradictions.md)
 
 ## Mechanisms
