@@ -53,6 +53,9 @@ simulations missed 5 of 188,825 packets, and none before.
 
 **Still open.**
 
+- `thousand-nodes` no longer collapses, but missed 292, 19 and 47 packets at the crash. They were not traced. In simulations, such misses follow a crash that is noticed after 1.4 s.
+- `stall-at-peak` missed 3,476 and 5,162 packets in two runs with under 0.7% steal, and **still collapsed in two with 1.3 and 6.5%.** The catch-up takes all of the 13 idle cores, so
+  any further loss of CPU time is a lasting shortage. With shedding turned off, one quiet run of a shortened copy missed 21,552 and suspended 0.07%.
 - A crash within a second of a stall: edges that are nearly full catch up slowly, and leave too little margin for a double failure. Some subscribers then land on full edges, and are suspended as `edge_full`.
 - Hosts whose edges together need less than a core, or carry fast feeds, have no double ticks. `stall-on-shared-host.toml` therefore still collapses.
-- A lasting shortage of a shared host was not run at full size.
+- In a lasting shortage, shedding still frees no CPU time. That was not changed, and not run at full size with fewer cores.
