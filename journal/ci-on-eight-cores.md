@@ -18,7 +18,7 @@ raised their CPU times.
 | TSan tests | About 1,500 | 200 | 531 s with three jobs |
 | End-to-end tests under sanitizers | | 140 | Twice their time with two workers each |
 | Release tests | | About 500 | Estimated from their share of the run on 32 cores |
-| Other end-to-end tests | Over 860 | 632 | Measured. The last 170 s leave most workers idle |
+| Other end-to-end tests | Over 860 | 632 | Measured with eight workers. The last 170 s leave most workers idle |
 
 The sum is about an hour, of which a warm ccache saves 21 minutes. All but the end-to-end tests keep every core busy.
 
@@ -26,7 +26,8 @@ The sum is about an hour, of which a warm ccache saves 21 minutes. All but the e
 
 | Option | Result |
 |---|---|
-| Eight end-to-end workers in place of two (chosen) | A worker uses 0.23 cores. Beside a load of 20 to 30, none of 640 tests failed, and 6 were skipped for stalls. Beside a load of 100, 3 of 163 failed |
+| Eight end-to-end workers in place of two | A worker uses 0.23 cores on average. Beside a load of 20 to 30, none of 640 tests failed, and 6 were skipped for stalls. Beside a load of 100, 3 of 163 failed. On an otherwise idle host, `test_shared_sites_receive_each_feed_once_for_all_their_outputs[24]` failed: the host stalled for 129 ms, and the site suspended subscriptions for lack of CPU time. The other workers are the probable cause |
+| Four end-to-end workers, one per two cores (chosen) | The test is unchanged. It adds an estimated 10 minutes to the table's sum |
 | Idle-priority work beside the end-to-end tests | Not tried: nodes read `/proc/stat`, and would take the host for full |
 | ccache for the installation from source (chosen) | The whole test takes 145 s, and no longer compiles for about 2,000 core-seconds. The guide now builds in `build/release`, because relative paths are in the cache's keys |
 | Unity builds for clang-tidy and the sanitizers (chosen) | 236 translation units in place of 933. The ASan build gains only about a fifth, because instrumentation and code generation dominate. They found [five double definitions](bugs/one-name-for-two-definitions.md) |

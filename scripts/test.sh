@@ -9,7 +9,7 @@ cmake --build build/release --parallel "$(nproc)"
 ctest --preset release --parallel "$(nproc)"
 # An end-to-end test runs a cluster in real time, so it gets a higher priority where permitted.
 renice --priority -10 $$ &>/dev/null || true
-worker_count=$(($(nproc) < 8 ? $(nproc) / 2 : 8))
+worker_count=$(($(nproc) < 16 ? $(nproc) / 2 : 8))
 # One test compiles on every core. The others wait until it has done so, or on a small host until it has ended.
 marker_path=build/release/source-installation-compiled
 rm -f "$marker_path"
