@@ -112,3 +112,37 @@ Cores in user space / in the kernel / waiting for a core. Waiting for a disk sta
 
 Admission has spent the gain on more subscriptions, so the peak is still at 26 cores. It keeps 15% of a shared host free, and the faults take 17% more than the peak: 4.3 cores, of which 2.0 are the load
 generator's. All nine edges then wait for cores, in every region, and some suspend subscriptions. With fewer copies of the feeds, the crashed edge's siblings also have more feeds to open, whose share in this was not measured.
+
+## At `ce5d0695`
+
+After [the changes for slow feeds](slow-feed-cost.md). One run each under `perf`, and both fail. `thousand-nodes` admitted all 15,000 and missed 2 of 31,305,628 packets.
+`site-surge` admitted 14,622 and missed 0 of 1,213,076,659.
+
+Cores in user space / in the kernel / waiting for a core. Waiting for a disk was at most 0.1.
+
+| Scenario | Role | Steady | Surge | Peak | Faults | At the peak, % in own code / cryptography / sending / receiving / other kernel |
+|---|---|---|---|---|---|---|
+| `thousand-nodes` | Publishers | 0.4 / 0.3 / 0.5 | 0.5 / 0.3 / 1.5 | 0.6 / 0.4 / 2.1 | 0.5 / 0.3 / 1.5 | 51 / 3 / 13 / 1 / 33 |
+| | Ingests | 0.2 / 0.1 / 0.1 | 0.2 / 0.1 / 0.6 | 0.2 / 0.1 / 0.7 | 0.2 / 0.1 / 0.6 | 48 / 6 / 32 / 3 / 11 |
+| | Gateways | 0.8 / 0.4 / 0.3 | 1.8 / 0.7 / 0.9 | 1.4 / 0.8 / 0.9 | 1.6 / 0.9 / 1.1 | 62 / 5 / 27 / 3 / 3 |
+| | Edges | 1.1 / 0.9 / 1.5 | 3.1 / 2.2 / 17.3 | 4.4 / 3.6 / 34.0 | 4.0 / 2.9 / 24.0 | 43 / 9 / 29 / 5 / 14 |
+| | Load generator | 1.0 / 0.3 / 0 | 3.4 / 1.2 / 0 | 4.4 / 1.7 / 0 | 3.7 / 1.7 / 0 | 62 / 5 / 19 / 8 / 6 |
+| | All, with the other roles | 3.8 / 2.5 / 2.5 | 9.3 / 5.3 / 20.8 | 11.4 / 7.3 / 38.5 | 10.3 / 6.6 / 27.7 | |
+| `site-surge` | Publishers | 0.5 / 0.3 / 1.1 | 0.5 / 0.3 / 2.9 | 0.6 / 0.3 / 2.4 | 0.6 / 0.3 / 7.6 | 59 / 14 / 10 / 1 / 16 |
+| | Ingests | 0.3 / 0.3 / 0.8 | 0.4 / 0.3 / 1.7 | 0.4 / 0.3 / 1.4 | 0.5 / 0.3 / 4.0 | 42 / 14 / 18 / 15 / 11 |
+| | Gateways | 1.2 / 0.6 / 0.5 | 1.6 / 0.7 / 1.8 | 1.4 / 0.7 / 2.5 | 1.8 / 0.9 / 3.7 | 38 / 29 / 18 / 10 / 5 |
+| | Edges | 1.6 / 1.4 / 1.3 | 3.1 / 4.3 / 4.3 | 3.5 / 5.7 / 5.1 | 4.5 / 6.3 / 11.5 | 27 / 10 / 54 / 3 / 6 |
+| | Load generator | 1.9 / 0.9 / 0 | 5.3 / 2.9 / 0 | 6.7 / 3.8 / 0 | 8.3 / 4.6 / 0 | 56 / 7 / 4 / 29 / 3 |
+| | All, with the other roles | 5.9 / 4.1 / 3.9 | 11.6 / 9.5 / 11.1 | 13.2 / 11.9 / 11.7 | 16.4 / 13.7 / 27.5 | |
+
+Seconds until an edge's busiest thread had done the phase's work: half of the edges / 90% / the last.
+
+| Scenario | Steady | Surge | Peak | Faults |
+|---|---|---|---|---|
+| `thousand-nodes` | 0.02 / 0.09 / 0.34 | 0.43 / 1.10 / unknown | 0.05 / 0.12 / unknown | 0.61 / 1.45 / unknown |
+| `site-surge` | 1.42 / 1.53 / 1.68 | 13.37 / 13.97 / 13.98 | 1.12 / 1.17 / 1.17 | 8.83 / 9.62 / 9.71 |
+
+The unknown values are of threads that never ran, one of which was charged 8.5 s of waiting in a phase of 2 s. They probably have idle priority, which was not checked.
+Such threads also inflate the edges' waiting for a core in `thousand-nodes`.
+
+`thousand-nodes` now peaks at 19 of the 32 cores. `site-surge` is where it was: 25 cores at the peak and 30 in the faults.

@@ -38,4 +38,7 @@ The two were not measured one by one. From reading:
 **Resolution.** Both are reverted, and spools sync as in the release, which is the only rule that has saved in time at full size.
 So a power loss while the live path is late again costs up to 3 s, and `APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` is an expected failure.
 
+Two runs of `ce5d0695`, on another guest and without the release beside them, saved within 6.6 and 8.4 s, used 76 and 87 CPU seconds in the publishers, and missed 0 and 7,638
+packets, at 0.1 and 3.2% of steal. That is the release's range on these guests, and **both still fail** the scenario's limit of 5 s. A third run's output was lost.
+
 **Next.** Measure `bab3356c` by itself, with the cheap conditions first.
