@@ -49,3 +49,16 @@ Edges' workers took 7.8 cores for these, or 27 µs each, with 33,500 context swi
   inside link reports would remove 2.6 of the present 19. That needs a further capability, and was not built.
 - With 1,500 subscriptions, the 954 edges already take 1.4 cores, or 110 s in a run. An idle one samples its state four times a second on two threads.
 - A gateway sends each feed of an edge in a call of its own every 68 ms, and the progress in another. One call for all would save about 8% of it (estimated).
+
+## Two of the changes, one by one
+
+One region of `thousand-nodes` for 26 s without faults: 318 edges and 3,500 subscriptions on 32 cores. An environment variable switched each change off in one temporary build.
+The three variants ran in turn, three times, with at most 0.1% of steal. No run missed a packet.
+
+| Variant | Edges' CPU s | Load generator's CPU s | Gateways' CPU s |
+|---|---|---|---|
+| All changes | 56, 56, 53 | 52, 53, 47 | 23, 24, 22 |
+| Without double ticks | 70, 75, 71 | 57, 62, 58 | 23, 24, 23 |
+| Without long bursts | 59, 67, 65 | 47, 55, 54 | 21, 24, 24 |
+
+Double ticks save 24% of the edges' time, and long bursts 14%. The change of the search was not timed by itself.
