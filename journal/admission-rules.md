@@ -52,6 +52,7 @@ Load is the sum of the declared bitrates of the subscriptions, whatever the enco
 |---|---|---|
 | Region's budget | 80% of the edges' `uplink_mbps` less the largest edge; 80% of the edge if there is only one. No more than fits on those edges in whole subscriptions | New subscriptions |
 | The same load with its headers | 94.5% of those uplinks | New subscriptions. It is the stricter limit if payloads average less than 392 bytes |
+| [Earlier tiers](bugs/newcomers-overload-backbone.md) | 80% of the configured rates of the ingests, gateways and paths | New subscriptions that need a further feed, or a further copy of one |
 | Edge's target | 81% of its uplink | Planned moves. A subscriber that fails over above it is served, and asked to move on |
 | Edge's maximum | 85% of its uplink. Below 80% it takes one more failover, up to 90% | Everybody |
 

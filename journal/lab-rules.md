@@ -27,7 +27,7 @@ keyframe until it leaves.
 | `epoch` | A publisher restart was not signalled, or one was signalled that did not happen |
 | `unanswered`, `queue_timeout` | No answer within 2 s, or a request stayed queued for more than 30 s |
 | `wrong_reason`, `evicted` | A refusal was final or followed acceptance, or a refusal or suspension had no machine-readable reason. Or a refusal's reason was untrue: `region_full` in a region with room, or, with no fault of a gateway, edge or access link in the last 30 s, an unreachable node or a resource that was not exhausted |
-| `untrue_refusal` | 1.25 times the region's declared load would have fitted in its working edges less one, and so would 1.25 times their CPU time. Shared cores are too few if they were over 80% busy and the edges waited for them for over 3% of their CPU time. `steal`, or a limit below 100%, on all of the region's gateways justifies a refusal too. The load includes acceptances up to 2 s later |
+| `untrue_refusal` | 1.25 times the region's declared load would have fitted in its working edges less one, and so would 1.25 times their CPU time. Shared cores are too few if they were over 80% busy and the edges waited for them for over 3% of their CPU time. `steal`, or a limit below 100%, on all of the region's gateways justifies a refusal too. The load includes acceptances up to 2 s later. `uplink_saturated` is also true if 1.25 times the region's distinct feeds from the feed's region exceed the paths' rates |
 | `save_lag`, `unsaved`, `invalid_save` | Saving took over 5 s although two archives were reachable, never happened, or named unknown packets |
 | `replay`, `replay_speed` | A replay omitted, repeated or changed a saved packet, returned one more than 20 ms before its slot, or was slower than real time |
 | `sent_after_slot`, `requested_after_slot` | A node sent or asked for a packet more than 20 ms after its slot (`simulate` only) |

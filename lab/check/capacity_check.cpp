@@ -86,6 +86,30 @@ bool have_gateways_lost_cpu(const Plan& plan, size_t region, Duration time) {
   return gateways.size() == plan.scenario.topology.gateways_per_region;
 }
 
+// True if the paths from the feed's region lack the headroom for it beside the other feeds that cross them at `time`.
+bool are_paths_full(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes,
+                    const PlannedSubscription& request, Duration time) {
+  const size_t source_region = plan.feeds[request.feed].region;
+  double path_mbps = 0;
+  for (size_t index = 0; index < plan.scenario.paths.size(); ++index)
+    path_mbps += plan.draw_path_values(index)[kRateMbps];
+  if (source_region == request.region || path_mbps >= kUnlimitedRate.to_mbps()) return false;
+  std::set<size_t> feeds{request.feed};
+  for (const SubscriptionOutcome& outcome : outcomes) {
+    const PlannedSubscription& other = plan.subscriptions[outcome.index];
+    if (other.region != request.region || plan.feeds[other.feed].region != source_region) continue;
+    if (outcome.accept_time > time + kObservationSkew || outcome.leave_time <= time - kObservationSkew) continue;
+    // A feed that crosses the paths throughout needs no further capacity.
+    if (other.feed == request.feed && outcome.accept_time < time - kObservationSkew &&
+        outcome.leave_time > time + kObservationSkew)
+      return false;
+    feeds.insert(other.feed);
+  }
+  double load_mbps = 0;
+  for (const size_t feed : feeds) load_mbps += plan.feeds[feed].bitrate.to_mbps();
+  return kHeadroomFactor * load_mbps > path_mbps;
+}
+
 bool is_reason_true(const std::string& reason, bool is_full, bool is_saturated, bool has_fault) {
   if (reason == "region_full") return is_full;
   if (reason == "cpu_saturated") return is_saturated || has_fault;
@@ -101,6 +125,8 @@ void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
     const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
     const RegionLoad& region = regions[subscription.region];
     for (const auto& [time, reason] : outcome.capacity_refusals) {
+      if (reason == "uplink_saturated" && are_paths_full(plan, measurements.totals.outcomes, subscription, time))
+        continue;
       const double load_mbps = region.accepted.get_mbps(time + kObservationSkew) -
                                region.departed.get_mbps(time - kObservationSkew) +
                                plan.feeds[subscription.feed].bitrate.to_mbps();

@@ -110,11 +110,12 @@ FakeHost& FakeRegion::add_node(const std::string& name, Role role) {
   node.identity = node.credentials->get_identity();
   nodes_[name] = &node;
   change_config([&](NetworkConfig& config) {
-    config.nodes.push_back({.name = name,
-                            .role = role,
-                            .region = "region",
-                            .addresses = node.addresses,
-                            .uplink_rate = DataRate::from_mbps(options_.uplink_mbps)});
+    config.nodes.push_back(
+        {.name = name,
+         .role = role,
+         .region = "region",
+         .addresses = node.addresses,
+         .uplink_rate = role == Role::kEdge ? DataRate::from_mbps(options_.uplink_mbps) : kUnlimitedRate});
   });
   return node;
 }
@@ -139,7 +140,7 @@ FakeHost& FakeRegion::add_subscriber(const std::string& feed, const Grant& grant
   subscriber.start_time = now_;
   std::vector<NodeContact> gateways;
   for (const NodeConfig& node : config_->nodes) {
-    if (node.role == Role::kGateway) gateways.push_back({node.name, node.addresses});
+    if (node.role == Role::kGateway && node.region == "region") gateways.push_back({node.name, node.addresses});
   }
   // The selector does not use its credentials.
   subscriber.service = create_edge_selector(make_environment(*get_gateway(0).credentials), gateways, feed, subscriber);

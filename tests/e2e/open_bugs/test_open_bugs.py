@@ -19,11 +19,9 @@ UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--ki
 BUGS = {
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
     "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
-    "newcomers_overload_backbone": "admission counts only the edges' uplinks",
     "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
     "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
     "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
-    "head_of_queue_loses_its_position": "a request that an edge denies gets a new arrival time",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",

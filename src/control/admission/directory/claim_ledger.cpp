@@ -14,8 +14,6 @@ constexpr size_t kMaxClaimCount = 4;
 constexpr Duration kNoticeLifetime = kTicketRenewalAge * 5 / 2;
 constexpr Duration kScanInterval = 10s;
 constexpr Duration kAuditInterval = 2s;
-// An edge repeats a request for at most one second.
-constexpr Duration kGrantLifetime = 1200ms;
 
 }  // namespace
 
@@ -284,6 +282,16 @@ std::vector<ClaimLedger::Revocation> ClaimLedger::audit_subscriptions(Instant no
     for (const auto& [key, subscription] : holder.subscriptions) demote_replaced_claims(now, subscription, revocations);
   }
   return revocations;
+}
+
+void ClaimLedger::visit_shares(Instant now, const std::function<void(FeedKey feed, PeerId edge)>& visit) const {
+  for (const auto& [holder_key, holder] : holders_) {
+    for (const auto& [key, subscription] : holder.subscriptions) {
+      for (const HeldClaim& claim : subscription.claims) {
+        if (claim.kind >= ClaimKind::kPrimary && is_held(now, claim, kFailoverTime)) visit(key.feed, claim.edge);
+      }
+    }
+  }
 }
 
 size_t ClaimLedger::count_subscriptions(HolderKey holder) const {

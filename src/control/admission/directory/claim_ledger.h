@@ -2,6 +2,7 @@
 // this record finds afterwards the tickets that no failover or outage explains, and the holders above their limits.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <optional>
@@ -15,6 +16,8 @@ namespace feedrelay {
 
 // The subscribers of a failed edge appear in other edges' reports within this time.
 inline constexpr Duration kFailoverTime = 3s;
+// An edge repeats a request for at most one second.
+inline constexpr Duration kGrantLifetime = 1200ms;
 
 // An edge sends all of its claims on each new connection, and then every change. The record may lack claims, so a
 // ticket is revoked only on evidence. It counts no claim at an edge that is down.
@@ -49,6 +52,8 @@ class ClaimLedger {
   bool is_ticket_void(const SubscriptionKey& key) const;
   // One entry for each subscription that has lowered its primary claim within kFailoverTime, and has no other yet.
   std::vector<FeedKey> list_moving_feeds(Instant now) const;
+  // Calls `visit` for each primary or waiting claim, at the edges that are up or have failed within kFailoverTime.
+  void visit_shares(Instant now, const std::function<void(FeedKey feed, PeerId edge)>& visit) const;
   // The subscriptions of `holder` that hold a claim of any kind, each counted once.
   size_t count_subscriptions(HolderKey holder) const;
 

@@ -9,6 +9,7 @@
 #include "control/admission/directory/active_edges.h"
 #include "control/admission/directory/admission_pacer.h"
 #include "control/admission/directory/claim_ledger.h"
+#include "control/admission/directory/feed_budget.h"
 #include "control/admission/directory/feed_popularity.h"
 #include "control/admission/directory/placement.h"
 #include "control/admission/directory/report_schedule.h"
@@ -55,7 +56,10 @@ class Directory final : public RelayAdmissionService {
     config_ = std::move(config);
     bitrates_.clear();
     for (const FeedConfig& feed : config_->feeds) bitrates_[get_feed_key(feed.name)] = feed.bitrate;
-    if (const NodeConfig* own = config_->find_node(name_)) region_.set_config(now, *config_, own->region);
+    if (const NodeConfig* own = config_->find_node(name_)) {
+      region_.set_config(now, *config_, own->region);
+      feed_budget_.set_config(*config_, own->region);
+    }
   }
 
   void add_peer(Instant now, PeerId peer, const Identity& identity) override {
@@ -126,6 +130,8 @@ class Directory final : public RelayAdmissionService {
     DataRate bitrate;
     PlacementReply reply;  // The answer to `request`, for retransmissions.
     std::optional<QueueKey> queue_key;
+    // Of a request that has left the queue for an edge. Another gateway's request may have taken the room there.
+    std::optional<Instant> placed_arrival_time;
   };
 
   // The declared bitrate that the region would admit now, within its budget and its edges' measured capacity.
@@ -180,9 +186,11 @@ class Directory final : public RelayAdmissionService {
     reply.is_dormant = !edge.is_active(now);
     schedule_.expect_report(edge, now + reply.report_interval);
     reply.is_from_coordinator = report.is_for_coordinator;
-    for (const BudgetRequest& request : report.requests) {
-      reply.decisions.push_back(report.is_for_coordinator ? decide_request(now, edge, request)
-                                                          : vote_on_request(now, edge, request));
+    for (size_t index = 0; const BudgetRequest& request : report.requests) {
+      const auto feed =
+          index < report.request_feeds.size() ? std::optional(report.request_feeds[index++]) : std::nullopt;
+      reply.decisions.push_back(report.is_for_coordinator ? decide_request(now, edge, request, feed)
+                                                          : vote_on_request(now, edge, request, feed));
     }
     const PlacementQuery query{.now = now, .excluded_edges = {&edge.contact.name, 1}};
     // A dormant edge has nobody to pass them on to.
@@ -202,7 +210,17 @@ class Directory final : public RelayAdmissionService {
     send_void_tickets(now, edge);
   }
 
-  BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+  // Returns false if the tiers before `edge` cannot carry `feed`. The feeds of an edge of release 0.3.0 are checked
+  // only at placement.
+  bool reserve_feed(Instant now, const EdgeView& edge, std::optional<FeedKey> feed) {
+    if (!feed || !edge.peer) return true;
+    if (!feed_budget_.has_room(*feed, *edge.peer)) return false;
+    feed_budget_.add_grant(now, *feed, *edge.peer);
+    return true;
+  }
+
+  BudgetDecision decide_request(Instant now, EdgeView& edge, const BudgetRequest& request,
+                                std::optional<FeedKey> feed) {
     if (request.subscription) ledger_.transfer_admission(now, *request.subscription);
     const bool is_ticket_void = request.subscription && ledger_.is_ticket_void(*request.subscription);
     if (std::ranges::count(edge.report.requests, request.id, &BudgetRequest::id) > 0)
@@ -214,6 +232,7 @@ class Directory final : public RelayAdmissionService {
     }
     Denial denial = check_budget(now, request, true);
     if (denial == Denial::kNone && request.is_lookup_only) denial = Denial::kCapacityUnconfirmed;
+    if (denial == Denial::kNone && !reserve_feed(now, edge, feed)) denial = Denial::kUplinkSaturated;
     if (denial == Denial::kNone) {
       edge.report.requests.push_back(request);
       totals_.load += request.bitrate;
@@ -227,7 +246,8 @@ class Directory final : public RelayAdmissionService {
 
   // Two edges with different coordinators cannot both get the last capacity if one gateway hears both requests: it
   // counts the first, whoever decides it, and denies the second or objects to it.
-  BudgetDecision vote_on_request(Instant now, EdgeView& edge, const BudgetRequest& request) {
+  BudgetDecision vote_on_request(Instant now, EdgeView& edge, const BudgetRequest& request,
+                                 std::optional<FeedKey> feed) {
     // The coordinator may have restarted since the subscription last had an edge.
     const std::optional<WallTime> admission_time =
         request.subscription ? ledger_.find_admission_time(now, *request.subscription, request.max_subscriptions)
@@ -244,6 +264,7 @@ class Directory final : public RelayAdmissionService {
                                 .has_unmeasured_feed = request.has_unmeasured_feed};
       if (const Denial denial = region_.check_budget(now, totals_, share, true); denial != Denial::kNone)
         return {request.id, denial, admission_time};
+      if (!reserve_feed(now, edge, feed)) return {request.id, Denial::kUplinkSaturated, admission_time};
       totals_.unaccounted_load += request.bitrate;
     }
     edge.endorsed_load += request.bitrate;
@@ -337,6 +358,7 @@ class Directory final : public RelayAdmissionService {
     for (const EdgeView& edge : region_.get_edges()) {
       if (edge.peer && !edge.is_live(now)) ledger_.mark_edge_down(*edge.peer, edge.due_time);
     }
+    feed_budget_.update_copies(now, region_, ledger_);
   }
 
   // A gateway that hears fewer edges than another cannot judge the region's capacity. kNoEdgeAvailable makes the
@@ -360,6 +382,7 @@ class Directory final : public RelayAdmissionService {
     const bool is_amended = environment_.credentials.get_revocations().apply_amendment(client.identity);
     if (is_repeated && !is_amended) return send_reply(client);
     leave_queue(client);
+    if (is_amended || request.feed != client.request.feed) client.placed_arrival_time.reset();
     client.request = std::move(request);
     if (client.request.is_failover) waiting_list_.remove_request(client.peer);
     if (const Denial denial = check_grant(*config_, client.identity, client.request.feed,
@@ -378,7 +401,7 @@ class Directory final : public RelayAdmissionService {
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
     if (denial != Denial::kNone && !pacer_.has_shortage()) schedule_.raise_alert(now);
-    if (denial == Denial::kSubscriptionLimit) return refuse_request(now, client, denial);
+    if (!may_wait(client, denial)) return refuse_request(now, client, denial);
     if (defers_to_other_gateways(now, denial)) return refuse_request(now, client, Denial::kNoEdgeAvailable);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
   }
@@ -394,6 +417,15 @@ class Directory final : public RelayAdmissionService {
     send_reply(client);
   }
 
+  bool has_upstream_room(const Client& client) const {
+    return feed_budget_.has_room(get_feed_key(client.request.feed));
+  }
+
+  // A queued request keeps lower priorities waiting, which gains it nothing unless it needs the edges' capacity.
+  bool may_wait(const Client& client, Denial denial) const {
+    return denial != Denial::kSubscriptionLimit && (denial != Denial::kUplinkSaturated || has_upstream_room(client));
+  }
+
   Denial check_request(Instant now, const Client& client) const {
     const Grant& grant = client.identity.grant;
     BudgetRequest request{0, client.bitrate, get_holder_key(client.identity), grant.max_subscriptions, grant.priority};
@@ -402,6 +434,7 @@ class Directory final : public RelayAdmissionService {
     // A request waits for the departures to be reported, but is not refused because of them.
     const bool is_last_attempt = has_timed_out(now, client);
     const Denial denial = check_budget(now, request, is_last_attempt);
+    if (denial != Denial::kSubscriptionLimit && !has_upstream_room(client)) return Denial::kUplinkSaturated;
     const DataRate possible_load = totals_.load + totals_.unaccounted_load + totals_.placed_load + client.bitrate;
     const DataRate budget =
         region_.get_budget(now, totals_, client.bitrate) + (is_last_attempt ? totals_.departing_load : DataRate{});
@@ -414,6 +447,7 @@ class Directory final : public RelayAdmissionService {
     if (const Denial denial = check_request(now, client); denial != Denial::kNone) return denial;
     if (!pacer_.can_place()) return Denial::kCpuSaturated;
     PlacementQuery query{now, get_feed_key(client.request.feed), client.bitrate, client.request.excluded_edges};
+    query.eligible_edges = feed_budget_.find_eligible_edges(query.feed);
     EdgeView* edge = select_primary_edge(region_, query);
     if (edge == nullptr && !query.excluded_edges.empty()) {
       query.excluded_edges = {};
@@ -446,7 +480,8 @@ class Directory final : public RelayAdmissionService {
 
   // With kNone, the scan that is due answers the request.
   void enqueue_request(Instant now, Client& client, Denial denial) {
-    client.queue_key = {-int64_t{client.identity.grant.priority}, now, client.peer};
+    client.queue_key = {-int64_t{client.identity.grant.priority}, client.placed_arrival_time.value_or(now),
+                        client.peer};
     queue_[*client.queue_key] = &client;
     client.reply = {};
     if (queue_.size() > kMaxQueueLength) {
@@ -478,10 +513,11 @@ class Directory final : public RelayAdmissionService {
       const Denial denial = place_request(now, client);
       if (denial == Denial::kNone) {
         hold_priority(now, client.identity.grant.priority);
+        client.placed_arrival_time = std::get<Instant>(*client.queue_key);
         leave_queue(client);
       } else if (defers_to_other_gateways(now, denial)) {
         refuse_request(now, client, Denial::kNoEdgeAvailable);
-      } else if (denial == Denial::kSubscriptionLimit || has_timed_out(now, client) ||
+      } else if (!may_wait(client, denial) || has_timed_out(now, client) ||
                  now - client.request_time >= kQueuedSilenceTimeout) {
         refuse_request(now, client, denial);
       } else {
@@ -503,6 +539,7 @@ class Directory final : public RelayAdmissionService {
 
   void refuse_request(Instant now, Client& client, Denial denial) {
     leave_queue(client);
+    client.placed_arrival_time.reset();
     client.reply = {.verdict = make_verdict(Decision::kRefused, denial)};
     // An amendment that this node has missed may cover the feed.
     ListConfirmation& confirmation = environment_.credentials.get_revocations().get_confirmation();
@@ -536,6 +573,7 @@ class Directory final : public RelayAdmissionService {
   std::map<FeedKey, DataRate> bitrates_;
   RegionView region_;
   ClaimLedger ledger_;
+  FeedBudget feed_budget_;
   ReportSchedule schedule_{region_, host_};
   AdmissionPacer pacer_;
   WaitingList waiting_list_;

@@ -47,6 +47,10 @@ bool can_serve(const EdgeView& edge, const PlacementQuery& query) {
   return can_take_failover(edge, query) && !edge.is_draining() && query.bitrate <= get_free_rate(edge);
 }
 
+bool is_eligible(const EdgeView& edge, const PlacementQuery& query) {
+  return query.eligible_edges == nullptr || (edge.peer && query.eligible_edges->contains(*edge.peer));
+}
+
 // The placements that no report shows yet may have taken the measured room.
 bool has_measured_room(const EdgeView& edge, const PlacementQuery& query, uint32_t gateway_count) {
   return edge.get_placed_load(query.now) * gateway_count + query.bitrate <= edge.report.room;
@@ -165,6 +169,7 @@ EdgeView* select_primary_edge(RegionView& region, const PlacementQuery& query) {
   const auto add_option = [&](size_t index) {
     EdgeView& edge = region.get_edges()[index];
     if (!can_serve(edge, query) || !has_measured_room(edge, query, region.get_gateway_count())) return;
+    if (!is_eligible(edge, query)) return;
     if (is_carried && !has_room_for_copy(edge, query, region.get_gateway_count())) return;
     total_cost += options.emplace_back(evaluate_edge(edge, query, region.get_gateway_count())).cost;
     total_load += options.back().load;
@@ -195,6 +200,8 @@ Denial explain_missing_edge(const RegionView& region, const PlacementQuery& quer
     if (!edge.is_live(query.now) || edge.is_overdue(query.now) || edge.is_draining()) continue;
     if (!can_serve(edge, query)) {
       if (denial == Denial::kNoEdgeAvailable) denial = Denial::kEdgeFull;
+    } else if (!is_eligible(edge, query)) {
+      denial = Denial::kUplinkSaturated;
     } else if ((is_carried ? get_placement_cost(edge, query) : query.bitrate) <= edge.report.room) {
       return Denial::kCapacityUnconfirmed;
     } else {

@@ -1,6 +1,7 @@
 // A directory's choice of edges for a subscriber.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@ struct PlacementQuery {
   FeedKey feed = 0;
   DataRate bitrate;
   std::span<const std::string> excluded_edges;
+  const std::set<PeerId>* eligible_edges = nullptr;  // For the primary edge. Null: all.
 };
 
 // The edge that should serve a new subscription, or null if none has room. Prefers an edge that carries the feed,

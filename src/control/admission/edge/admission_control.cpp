@@ -9,6 +9,7 @@
 #include "control/admission/edge/load_shedder.h"
 #include "control/admission/protocol/admission_service.h"
 #include "control/admission/protocol/region_clock.h"
+#include "control/admission/protocol/upstream_limits.h"
 #include "core/config/edge_activation.h"
 #include "core/security/revocation_list.h"
 
@@ -59,6 +60,7 @@ class AdmissionControl final : public RelayAdmissionService {
     max_bitrate_ = DataRate{1};
     for (const FeedConfig& feed : config_->feeds) max_bitrate_ = std::max(max_bitrate_, feed.bitrate);
     shedder_.set_typical_bitrate(max_bitrate_);
+    reports_request_feeds_ = !compute_upstream_limits(*config_, node_.region).is_unlimited();
     for (const auto& [peer, identity] : nodes_) update_gateway(peer, identity);
     for (auto& [peer, client] : clients_) {
       if (!client.claim.feed.empty() && config_->find_feed(client.claim.feed) == nullptr) release_claim(client);
@@ -192,6 +194,10 @@ class AdmissionControl final : public RelayAdmissionService {
     const bool is_active = was_saturated_ || !notice_counts_.empty();
     const Instant next_sample_time = sample_time_ + (is_active ? kLoadSampleInterval : kEdgeReportInterval);
     return std::min(reporter_.get_report_time(), clients_.empty() && !is_active ? kNever : next_sample_time);
+  }
+
+  size_t get_max_request_count() const {
+    return reports_request_feeds_ ? EdgeReport::kMaxRequestsWithFeeds : EdgeReport::kMaxRequests;
   }
 
   DataRate get_bitrate(const Client& client) const { return config_->find_feed(client.claim.feed)->bitrate; }
@@ -432,7 +438,7 @@ class AdmissionControl final : public RelayAdmissionService {
       hold_claim(client, ClaimKind::kPrimary, ClaimOrigin::kBudget, decision.id);
       ++status_.accepted_requests;
     }
-    if (requests_.size() >= EdgeReport::kMaxRequests / (decision.admission_time ? 2 : 1)) reporter_.schedule_report(0s);
+    if (requests_.size() >= get_max_request_count() / (decision.admission_time ? 2 : 1)) reporter_.schedule_report(0s);
     send_reply(now, client, decision.denial);
   }
 
@@ -690,8 +696,9 @@ class AdmissionControl final : public RelayAdmissionService {
     size_t request_count = 0;
     for (const auto& [id, entry] : requests_) {
       request_count += entry.request.subscription ? 2 : 1;
-      if (request_count > EdgeReport::kMaxRequests) break;
+      if (request_count > get_max_request_count()) break;
       report.requests.push_back(entry.request);
+      if (reports_request_feeds_) report.request_feeds.push_back(get_feed_key(entry.client->claim.feed));
     }
     report.has_clients = !clients_.empty();
     return report;
@@ -708,6 +715,7 @@ class AdmissionControl final : public RelayAdmissionService {
   std::shared_ptr<const NetworkConfig> config_;
   NodeConfig node_;
   DataRate max_bitrate_;  // Of all feeds.
+  bool reports_request_feeds_ = false;
   std::map<PeerId, Identity> nodes_;
   std::map<PeerId, Client> clients_;
   std::map<SubscriptionKey, Client*> subscriptions_;  // The clients that hold a claim.

@@ -13,6 +13,7 @@
 #include "control/admission/protocol/admission_policy.h"
 #include "control/routing/feed_key.h"
 #include "core/base/random.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/codec.h"
 #include "transport/connection/connection.h"
 #include "transport/link/service_terms.h"
@@ -188,6 +189,7 @@ struct EdgeReport {
   static constexpr uint8_t kType = kFirstAdmissionMessageType + 4;
   static constexpr size_t kMaxFeeds = 80;
   static constexpr size_t kMaxRequests = 20;  // One with a `subscription` counts twice.
+  static constexpr size_t kMaxRequestsWithFeeds = 16;
   uint64_t sequence = 0;
   DataRate uplink_rate;
   DataRate load;       // Declared bitrates of the primary claims.
@@ -213,6 +215,8 @@ struct EdgeReport {
   DataRate unmeasured_load;            // The part of `load` with the other feeds.
   std::array<uint8_t, kMaxFeeds / 8> unmeasured_feed_bits{};  // One for each index in `feeds`.
   bool has_clients = false;                                   // With or without claims.
+  // One for each of `requests` if the region has UpstreamLimits. Release 0.3.0 sends none.
+  std::vector<FeedKey> request_feeds{};
 
   bool is_feed_unmeasured(FeedKey feed) const {
     const auto index = static_cast<size_t>(std::ranges::find(feeds, feed) - feeds.begin());
@@ -225,6 +229,7 @@ struct EdgeReport {
           feeds, requests, interval, room, bottleneck, silent_load, region_time, waiting_load, bitrates,
           displacement_steps, known_edge_count, has_unreported_claims, is_for_coordinator, header_load, unmeasured_load,
           unmeasured_feed_bits, has_clients);
+    if (std::is_same_v<Visitor, MessageReader> || !request_feeds.empty()) visit_appended(visit, request_feeds);
   }
 };
 

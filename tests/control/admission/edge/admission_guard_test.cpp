@@ -372,6 +372,9 @@ TEST(AdmissionMessages, LargestReportsFitInOneMessage) {
   report.requests.resize(EdgeReport::kMaxRequests / 2);
   for (BudgetRequest& lookup : report.requests) lookup.subscription = key;
   EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
+  report.requests.assign(EdgeReport::kMaxRequestsWithFeeds, request);
+  report.request_feeds.assign(report.requests.size(), UINT32_MAX);
+  EXPECT_LE(encode_message(report).size(), kMaxMessageBytes);
   const ClaimNotice notice{key,        ClaimKind{UINT8_MAX}, ClaimOrigin{UINT8_MAX}, UINT32_MAX, UINT64_MAX,
                            UINT64_MAX, WallTime::max(),      WallTime::max(),        true,       UINT32_MAX};
   constexpr size_t kCount = ClaimReport::kMaxNotices;
