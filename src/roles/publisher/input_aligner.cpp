@@ -44,7 +44,8 @@ std::optional<DigestList> InputAligner::list_probes(Instant now) const {
   return probes_.list_entries(now);
 }
 
-// Two encoders can emit an equal datagram, so a match counts once another probe has the same lag.
+// Two encoders can emit an equal datagram, so a match counts once another probe has the same lag. With equal audio they
+// emit many, so it never counts for a part of the stream that has checkpoints: a copy matches their fingerprints.
 void InputAligner::add_probe_result(Instant request_time, const ProbeResult& result) {
   if (request_time < resume_time_) return;
   if (!result.match) {
@@ -53,12 +54,18 @@ void InputAligner::add_probe_result(Instant request_time, const ProbeResult& res
   }
   if (probe_match_ && result.match->index <= probe_match_->match.index) return;
   const Duration lag = std::clamp(result.match->lag, -kInputComparisonWindow, kInputComparisonWindow);
+  const Instant arrival_time = std::min(request_time, content_time_);
+  const auto is_due_in_input = [&](const Checkpoint& checkpoint) {
+    const Instant due_time = checkpoint.time + lag;
+    return due_time > std::max(resume_time_, arrival_time - kMaxMatchInterval) && due_time <= arrival_time;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(checkpoints_, is_due_in_input), StreamFingerprint::kRunCount))
+    return;
   const std::optional<TimedMatch> previous = std::exchange(probe_match_, {{request_time, {result.match->index, lag}}});
   // A copy whose delay varies, or that is compared with a paced publisher, drifts by less than the elapsed time.
   if (!previous || request_time > previous->request_time + kMaxMatchInterval ||
       std::chrono::abs(lag - previous->match.lag) > kMaxLagError + (request_time - previous->request_time))
     return;
-  const Instant arrival_time = std::min(request_time, content_time_);
   if (arrival_time < checkpoint_match_time_ + kMaxMatchInterval) return;
   set_alignment({arrival_time, arrival_time - lag});
   dropout_detector_.add_probe_match(arrival_time);
