@@ -21,13 +21,16 @@ void CorePool::add_work(Duration now, Thread& thread, Duration cpu_time) {
 void CorePool::steal_cores(Duration now, Duration end) {
   advance_time(now);
   steal_end_time_ = std::max(steal_end_time_, end);
+  hypervisor_time_ += std::max(end - std::max(now, hypervisor_end_time_), Duration{});
+  hypervisor_end_time_ = std::max(hypervisor_end_time_, end);
 }
 
 void CorePool::run_priority_work(Duration now, Duration interval) {
   constexpr double kMaxPriorityShare = 0.85;
   const Duration work = std::min(priority_work_, scale_duration(interval, kMaxPriorityShare * core_count_));
   priority_work_ -= work;
-  steal_cores(now, std::max(now, steal_end_time_) + scale_duration(work, 1 / core_count_));
+  advance_time(now);
+  steal_end_time_ = std::max(now, steal_end_time_) + scale_duration(work, 1 / core_count_);
 }
 
 Duration CorePool::predict_end_time(Duration now, const Thread& thread) {
@@ -44,6 +47,10 @@ Duration CorePool::read_runnable_time(Duration now, const Thread& thread) {
 Duration CorePool::read_busy_time(Duration now) {
   advance_time(now);
   return from_seconds(used_time_) + scale_duration(stolen_time_, core_count_);
+}
+
+Duration CorePool::read_hypervisor_time(Duration now) const {
+  return scale_duration(hypervisor_time_ - (std::max(now, hypervisor_end_time_) - now), core_count_);
 }
 
 void CorePool::advance_time(Duration now) {

@@ -33,6 +33,8 @@ class CorePool {
   Duration read_runnable_time(Duration now, const Thread& thread);
   // The sum over the cores of the time in which they were used or stolen. The core count must be finite.
   Duration read_busy_time(Duration now);
+  // The part of that which steal_cores has taken.
+  Duration read_hypervisor_time(Duration now) const;
 
   double get_core_count() const { return core_count_; }
   Duration get_steal_end_time() const { return steal_end_time_; }
@@ -48,7 +50,9 @@ class CorePool {
   // In seconds, because whole nanoseconds would round short steps down to no progress.
   double service_time_ = 0;  // The CPU time of a thread that is always runnable.
   double used_time_ = 0;
-  Duration stolen_time_{};
+  Duration stolen_time_{};      // By the hypervisor, or by work of a higher priority.
+  Duration hypervisor_time_{};  // Until `hypervisor_end_time_`.
+  Duration hypervisor_end_time_ = -kForever;
   Duration priority_work_{};
   std::multimap<double, Thread*> runnable_threads_;  // By end_service.
 };

@@ -11,18 +11,18 @@ namespace feedrelay {
 
 class CpuUtilizationMeter {
  public:
-  // The busy or stolen share of the calling thread's cores since the previous call, or 1 if the control group's
-  // quota has stopped the process meanwhile.
+  // As in GrantedTimeMeter for the calling thread's cores, or 1 if the control group's quota has stopped the process
+  // since the previous call.
   double measure_utilization() {
-    const CpuTicks previous_ticks = std::exchange(ticks_, read_cpu_ticks());
+    const double busy_fraction = cores_.measure_busy_fraction(read_cpu_ticks());
     // A quota may be set while the process runs.
     if (!quota_) quota_ = CpuQuota::find();
     const int64_t previous_count = std::exchange(throttle_count_, quota_ ? quota_->read_throttle_count() : 0);
-    return throttle_count_ > previous_count ? 1 : compute_busy_fraction(previous_ticks, ticks_);
+    return throttle_count_ > previous_count ? 1 : busy_fraction;
   }
 
  private:
-  CpuTicks ticks_ = read_cpu_ticks();
+  GrantedTimeMeter cores_{read_cpu_ticks()};
   std::optional<CpuQuota> quota_;
   int64_t throttle_count_ = 0;
 };

@@ -34,6 +34,7 @@ CpuTicks parse_cpu_ticks(std::istream& text, const cpu_set_t& cores) {
     text.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
     if (name == "cpu" || !CPU_ISSET(std::strtoul(&name[3], nullptr, 10), &cores)) continue;
     ticks.idle_count += counts[3] + counts[4];
+    ticks.stolen_count += counts[7];
     ticks.total_count += std::accumulate(counts.begin(), counts.end(), uint64_t{0});
   }
   return ticks;
@@ -54,6 +55,16 @@ double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end) {
   if (end.total_count <= start.total_count) return 0;
   const double idle_count = static_cast<double>(end.idle_count) - static_cast<double>(start.idle_count);
   return 1 - idle_count / static_cast<double>(end.total_count - start.total_count);
+}
+
+double GrantedTimeMeter::measure_busy_fraction(const CpuTicks& ticks) {
+  const uint64_t interval_count = ticks.total_count - std::exchange(previous_, ticks).total_count;
+  const CpuTicks start{start_.idle_count, start_.total_count - start_.stolen_count};
+  const CpuTicks end{ticks.idle_count, ticks.total_count - ticks.stolen_count};
+  if (end.total_count >= start.total_count && 2 * (end.total_count - start.total_count) < interval_count)
+    return busy_fraction_;
+  start_ = ticks;
+  return busy_fraction_ = compute_busy_fraction(start, end);
 }
 
 ThreadTimes read_thread_times(Instant now) {

@@ -15,6 +15,7 @@ namespace feedrelay {
 struct CpuTicks {
   uint64_t idle_count = 0;
   uint64_t total_count = 0;
+  uint64_t stolen_count = 0;
 };
 
 // Sums the lines of `cores` in the text of /proc/stat.
@@ -23,6 +24,22 @@ CpuTicks read_core_ticks(const cpu_set_t& cores);
 // Of the cores that the calling thread may run on.
 CpuTicks read_cpu_ticks();
 double compute_busy_fraction(const CpuTicks& start, const CpuTicks& end);
+
+// The busy share of the time for which the hypervisor has run the cores. A limit of the hypervisor that the work
+// exceeds leaves none of that idle. Its stalls leave the share as it is, and no reduction of the work would end them.
+class GrantedTimeMeter {
+ public:
+  explicit GrantedTimeMeter(const CpuTicks& ticks) : start_(ticks), previous_(ticks) {}
+
+  // Repeats its last result until the cores have run for half of the time since the previous call, so that the few
+  // ticks next to a stall make no sample.
+  double measure_busy_fraction(const CpuTicks& ticks);
+
+ private:
+  CpuTicks start_;  // Of the current sample.
+  CpuTicks previous_;
+  double busy_fraction_ = 0;
+};
 
 // Of one thread, since it started.
 struct ThreadTimes {

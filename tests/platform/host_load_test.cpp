@@ -1,7 +1,9 @@
 #include "platform/host_load.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <sstream>
 
 namespace feedrelay {
@@ -15,6 +17,26 @@ TEST(HostLoadTest, CountsOnlyThePermittedCoresAndTreatsStolenTimeAsBusy) {
   const CpuTicks ticks = parse_cpu_ticks(text, cores);
   EXPECT_EQ(ticks.total_count, 100U);
   EXPECT_DOUBLE_EQ(compute_busy_fraction({}, ticks), 0.65);
+}
+
+TEST(GrantedTimeMeter, AHypervisorsStallsAreNoLoadButItsLimitIs) {
+  std::array<uint64_t, 3> sums{};
+  GrantedTimeMeter meter({});
+  const auto add_ticks = [&](uint64_t busy_count, uint64_t idle_count, uint64_t stolen_count) {
+    sums = {sums[0] + busy_count, sums[1] + idle_count, sums[2] + stolen_count};
+    std::istringstream text(fmt::format("cpu0 {} 0 0 {} 0 0 0 {} 0 0\n", sums[0], sums[1], sums[2]));
+    cpu_set_t cores{};
+    CPU_SET(0, &cores);
+    return meter.measure_busy_fraction(parse_cpu_ticks(text, cores));
+  };
+  EXPECT_DOUBLE_EQ(add_ticks(30, 120, 0), 0.2);
+  // The cores run only to catch up after a stall, and then have idle time between further stalls.
+  EXPECT_DOUBLE_EQ(add_ticks(10, 0, 140), 0.2);
+  EXPECT_DOUBLE_EQ(add_ticks(25, 20, 105), 0.2);
+  EXPECT_DOUBLE_EQ(add_ticks(25, 20, 105), 0.6);
+  // The work needs more than the third of the time that it is granted.
+  add_ticks(50, 0, 100);
+  EXPECT_DOUBLE_EQ(add_ticks(50, 0, 100), 1);
 }
 
 TEST(HostLoadTest, ReadsTheKernelsCounters) {

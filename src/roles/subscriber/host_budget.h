@@ -19,7 +19,7 @@ class HostBudget {
   static constexpr size_t kNoLimit = SIZE_MAX;
 
   // A feed's thread has run `lateness` after its deadline. `feed_count` feeds are being received. `cpu_utilization` is
-  // the busy or stolen share of the site's cores, or 1 while its quota is used up.
+  // the busy share of the time for which the site's cores have run, or 1 while its quota is used up.
   void add_stall(Instant now, Duration lateness, size_t feed_count, double cpu_utilization);
   // The site has `feed_count` feeds. Returns how many of them may be received, which is at least one.
   size_t update_limit(Instant now, size_t feed_count);
