@@ -162,6 +162,26 @@ def test_an_output_stays_on_its_feed_until_the_next_one_is_admitted_and_keeps_it
     assert_no_gap(site.events_path)
 
 
+def test_a_switch_at_the_subscription_limit_precedes_waiting_and_failed_outputs(network, clips, tmp_path):
+    waiting_feeds = [f"idle-{index}" for index in range(8)]
+    tables = "".join(f'[[feeds]]\nname = "{feed}"\nvenue = "stadium"\nbitrate_mbps = 1\n' for feed in waiting_feeds)
+    network.config_path.write_text(network.config_path.read_text() + tables)
+    failed_output = ("failed", "feed-0", "/dev/full")
+    other_outputs = [failed_output, *((feed, feed, tmp_path / f"{feed}.ts") for feed in waiting_feeds)]
+    path = tmp_path / "first.ts"
+    with VideoSite(network, clips) as site:
+        site.start_feeds()
+        site.start_site([("first", "feed-0", path), failed_output], grant_options=["--max-subscriptions", "1"])
+        wait_until(lambda: site.list_events("output_failed"), "the recording on a full disk fails")
+        site.reload_outputs(("first", "feed-0", path), *other_outputs)
+        wait_until(lambda: len(site.list_events("refused")) >= len(waiting_feeds), "the further feeds are refused")
+        site.reload_outputs(("first", "feed-1", path), *other_outputs)
+        site.wait_for_change("output_switched", "first", "feed-1")
+        assert [event["feed"] for event in site.list_events("accepted")] == ["feed-0", "feed-1"]
+        site.reload_outputs(*other_outputs)
+        wait_until(lambda: len(site.list_events("accepted")) == 3, "a waiting feed gets the subscription")
+
+
 def send_request(network, method, path, body=None, token=TOKEN):
     """Returns the status code and the body."""
     address = re.findall(r"serving status at http://(\S+)", network.read_log("site"))[-1]
