@@ -59,6 +59,16 @@ def test_repeated_commands_reach_the_nodes_and_change_nothing_twice(network, tmp
     assert list_window_feeds(config_path, "tv") == [["day-1"], ["day-4"]]
 
 
+def test_a_repeated_import_fails_while_no_node_can_store_it(network):
+    network.grant_profile("tv", *HOLDER_OPTIONS)
+    for name in ("gateway-east", "gateway-west"):
+        (network.directory / f"keys/{name}.toml.revocations").mkdir()
+    network.start_nodes("gateway-east", "gateway-west")
+    for _ in range(2):
+        result = import_rows(network.config_path, HEADER + "tv,west,other,,\n", expected_status=1)
+        assert "cannot store it" in result.stderr and "every node" not in result.stdout
+
+
 def test_a_repeated_amend_with_relative_times_applies_them_or_fails(network):
     for name in ("tv", "radio"):
         network.grant_profile(name, *HOLDER_OPTIONS)

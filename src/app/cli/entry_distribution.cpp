@@ -76,8 +76,9 @@ Result<FetchedEntries> fetch_entries(const Authority& authority, std::span<const
                                      const std::vector<std::string>& subjects) {
   const Credentials credentials = issue_operator_credentials(authority, std::chrono::system_clock::now());
   return run_client(credentials, nodes, subjects, {}, [&](const RevocationClient& client) {
-    FetchedEntries fetched{.answer_count = client.list_nodes(Outcome::kConfirmed).size() +
-                                           client.list_nodes(Outcome::kNotStored).size()};
+    const size_t unstored_count = client.list_nodes(Outcome::kNotStored).size();
+    FetchedEntries fetched{.answer_count = client.list_nodes(Outcome::kConfirmed).size() + unstored_count,
+                           .has_unstored_entries = unstored_count > 0};
     for (const std::string& subject : subjects) {
       if (std::optional<Revocation> entry = credentials.get_revocations().find_entry(subject))
         fetched.entries.push_back(std::move(*entry));

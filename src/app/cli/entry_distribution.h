@@ -32,8 +32,9 @@ Result<NodeOutcomes> send_entries(const Credentials& credentials, std::span<cons
                                   std::optional<RevocationClient::AmendmentBatch> batch = {});
 
 struct FetchedEntries {
-  std::vector<Revocation> entries;  // The newest that any node has of each subject.
-  size_t answer_count = 0;          // The nodes that have answered for every subject.
+  std::vector<Revocation> entries;    // The newest that any node has of each subject.
+  size_t answer_count = 0;            // The nodes that have answered for every subject.
+  bool has_unstored_entries = false;  // One of those cannot store what it has.
 };
 
 // These two send the nodes no entry of network.toml.

@@ -59,7 +59,10 @@ class ImportPlanner {
         states_(config),
         signs_unchanged_rights_(fetched.answer_count > 0 &&
                                 fetched.answer_count < select_gateways(config.nodes).size()) {
-    for (const Revocation& entry : fetched.entries) gateway_entries_.add_entry(entry);
+    // An entry that is only in a gateway's memory has not been delivered.
+    if (!fetched.has_unstored_entries) {
+      for (const Revocation& entry : fetched.entries) gateway_entries_.add_entry(entry);
+    }
     std::vector<Identity> certificates;
     for (const GrantRecord& record : records) {
       if (!record.is_node) certificates.push_back(states_.get_amended_identity(record));
