@@ -24,6 +24,7 @@ BUGS = {
     "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
+    "shared_host_search_misses_packets": "on a shared host, the next standby is dialled after up to 10 s",
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",

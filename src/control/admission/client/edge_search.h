@@ -71,6 +71,8 @@ class EdgeSearch {
   uint32_t request_count_ = 0;
   Instant dial_time_ = kNever;  // Of the first edge or the standby.
   Instant source_search_start_ = kNever;
+  Instant first_missing_slot_ = kNever;  // During a search on a shared host, and when it has last advanced.
+  Instant progress_time_ = kLongAgo;
   Instant rotation_time_ = kLongAgo;
   Instant handshake_time_ = kLongAgo;  // No probe continues before this.
   bool has_second_handshake_ = false;  // The current attempt may start another one at once.

@@ -51,6 +51,17 @@ TEST_F(SharedHostTest, AnEdgeThatAnswersIsReplacedOnlyWhenTheMarginIsShort) {
   EXPECT_GE(count_handshakes_during(3s), 1);
 }
 
+TEST_F(SharedHostTest, EdgesThatAnswerAndDeliverNothingAreReplacedWithHalfOfTheDelayLeft) {
+  start_subscriber(12);
+  subscriber_->has_impaired_edges = true;
+  size_t handshake_count = 0;
+  for (Duration margin = 2s; margin > 850ms; margin -= 10ms) {
+    subscriber_->margin = margin;
+    handshake_count += count_handshakes_during(10ms);
+  }
+  EXPECT_EQ(handshake_count, 1);
+}
+
 TEST_F(SharedHostTest, AnOverloadedEdgePostponesTheSearchByOneDelayOnly) {
   start_subscriber(12);
   subscriber_->find_pulled_edge()->reports_overload = true;
