@@ -7,6 +7,8 @@ scripts/install-packages.sh build package test
 cmake --preset release
 cmake --build build/release --parallel "$(nproc)"
 ctest --preset release --parallel "$(nproc)"
+# With these, pytest prints every byte of a failed comparison in its summary, which hides the names of the failed tests.
+unset CI BUILD_NUMBER
 # An end-to-end test runs a cluster in real time, so it gets a higher priority where permitted.
 renice --priority -10 $$ &>/dev/null || true
 worker_count=$(($(nproc) < 16 ? $(nproc) / 2 : 8))
