@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kKeepaliveInterval = 1s;
 // An answer only gives the receiver a sample of the round trip, and costs as much as a dozen packets in a batch.
 constexpr Duration kAckAnswerInterval = 35ms;
+// libsrt corrects its clock after each 1,000 answers. The first correction undoes a delay of the handshake, so every
+// acknowledgement is answered until then, with a tenth more for loss.
+constexpr uint32_t kInitialAckCount = 1100;
 constexpr Duration kMaxRoundTrip = 2s;
 // One GSO batch of full packets.
 constexpr size_t kBurstSize = 48;
@@ -176,7 +179,7 @@ void SrtSender::receive_ack(Instant now, Duration wait, const SrtPacket& packet)
     buffer_.timing.round_trip_variation =
         std::min<Duration>(std::chrono::microseconds(packet.get_word(2)), buffer_.timing.round_trip / 2);
   }
-  if (now - ack_answer_time_ < kAckAnswerInterval) return;
+  if (packet.info_word > kInitialAckCount && now - ack_answer_time_ < kAckAnswerInterval) return;
   ack_answer_time_ = now;
   // libsrt corrects its clock by these answers, and takes half of any change of their round trip for a change of the
   // one-way delay. The wait in this host's socket is none.

@@ -106,6 +106,16 @@ TEST_F(SrtSenderTest, EachPayloadIsOutputAtItsDueTimeThroughLoss) {
   EXPECT_LT(get_sender().get_counters().retransmitted_packets, 300U);
 }
 
+TEST_F(SrtSenderTest, AnswersEveryAcknowledgementUntilTheReceiverHasCorrectedItsClock) {
+  connect();
+  network_.run_for(10s);
+  EXPECT_GE(list_sent_packets(SrtControl::kAckAck).size(), 1000U);
+  network_.run_for(1s);
+  network_.history.clear();
+  network_.run_for(10s);
+  EXPECT_LT(list_sent_packets(SrtControl::kAckAck).size(), 300U);
+}
+
 TEST_F(SrtSenderTest, APayloadLeavesOneLatencyAndOneWayDelayEarly) {
   connect();
   add_payload(1s);
