@@ -24,4 +24,10 @@ was 1.5 times as fast when it did. The nearer archive is preferred again after 5
 
 **Cost.** Behind a slow link of its own, a client discards about 3 s of transfer for each further archive.
 
-**Tests.** `SlowLink.AReplay*`. A rebuild still stays on its peer, so `SlowLink.ARebuildLeaves*` are expected to fail.
+**Fix for rebuilds.** Peers already share a large rebuild, but each keeps the up to 53,248 packets that it was asked for. Real time is the wrong measure, because a rebuild covers many feeds.
+So the same monitor counts only the time for which another peer is idle and has those packets. After 2 s and eight round trips of that, the archive closes the channel, unless the idle peer has lagged
+within 30 s and was not 1.5 times as fast. The rebuilds of the tests end within 15 s behind 0.3 Mbit/s, and within 8 s behind 7 Mbit/s. Behind a slow link of its own, the archive receives under 1.3 times the recording.
+
+**Cost.** A move discards the reply in transit, and the peer's inventory is back after about 2 s. Behind a slow link of its own, an archive moves about every 30 s once the last window is requested.
+
+**Tests.** `SlowLink.AReplay*` and `SlowLink.ARebuild*`.

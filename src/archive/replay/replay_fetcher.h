@@ -4,8 +4,8 @@
 #include <variant>
 
 #include "archive/protocol/fetch.h"
+#include "archive/protocol/transfer_monitor.h"
 #include "archive/replay/recording_survey.h"
-#include "archive/replay/transfer_monitor.h"
 
 namespace feedrelay {
 

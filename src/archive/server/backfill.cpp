@@ -1,5 +1,7 @@
 #include "archive/server/backfill.h"
 
+#include <algorithm>
+
 namespace feedrelay {
 namespace {
 
@@ -89,6 +91,15 @@ void BackfillSource::refuse_early_packets(const StreamKey& stream, std::vector<P
 Sequence BackfillSource::get_refused_end(const StreamKey& stream) const {
   const auto end = refused_ends_.find(stream);
   return end != refused_ends_.end() ? end->second : 0;
+}
+
+bool BackfillSource::can_replace(Instant now, const BulkChannel& channel, const BackfillSource& other) const {
+  if (has_requests() || get_request_limit(now, false) == 0 || now - channel.get_receive_time() > kMaxSourceSilence)
+    return false;
+  return std::ranges::any_of(other.claims_, [this](const auto& claim) {
+    const auto available = available_.find(claim.first);
+    return available != available_.end() && !available->second.ranges.get_intersection(claim.second).is_empty();
+  });
 }
 
 size_t BackfillSource::get_request_limit(Instant now, bool is_urgent) const {

@@ -41,6 +41,9 @@ class BackfillSource {
   void send_requests(Instant now, BulkChannel& channel);
   // The packets of `stream` below the result are known to be stamped before `not_before`.
   Sequence get_refused_end(const StreamKey& stream) const;
+  bool has_requests() const { return client_.get_outstanding_count() > 0; }
+  // True if this source is idle, and would request packets that `other` owes once that one's channel closes.
+  bool can_replace(Instant now, const BulkChannel& channel, const BackfillSource& other) const;
 
  private:
   struct Availability {

@@ -17,6 +17,8 @@ constexpr Duration kInventoryAging = 1500ms;
 constexpr Duration kLostPeerTimeout = 15s;
 // An I/O error may be transient, and another copy of each block that it hides would only fill the disk.
 constexpr Duration kUnreadableRefetchDelay = 5s;
+// A peer whose link was slow is tried again after this time, because the fault may have ended.
+constexpr Duration kRateLifetime = 30s;
 
 }  // namespace
 
@@ -152,7 +154,10 @@ Instant ReplicaSet::poll(Instant now) {
 }
 
 Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
-  if (peer.link.replace_closed_channel(now, endpoint_)) peer.comparison.reset();
+  if (peer.link.replace_closed_channel(now, endpoint_)) {
+    peer.comparison.reset();
+    peer.transfer.reset_channel();
+  }
   if (BulkChannel* const channel = peer.link.find_channel()) {
     if (peer.comparison == nullptr) peer.comparison = std::make_unique<Comparison>(store_, ledger_);
     Comparison& comparison = *peer.comparison;
@@ -169,7 +174,37 @@ Instant ReplicaSet::poll_peer(Instant now, Peer& peer) {
     apply_aged_inventories(now, comparison);
     comparison.source.send_requests(now, *channel);
   }
+  if (BulkChannel* const channel = peer.link.find_channel()) review_transfer(now, peer, *channel);
   return peer.link.poll(now);
+}
+
+// Closing the channel moves its requests to an idle peer. Duplicates would compete on a slow link of this archive.
+void ReplicaSet::review_transfer(Instant now, Peer& peer, BulkChannel& channel) {
+  if (now >= peer.rate_expiry_time) {
+    peer.rate_expiry_time = kNever;
+    peer.transfer.discard_rate();
+  }
+  const BackfillSource& source = peer.comparison->source;
+  if (!source.has_requests()) return peer.transfer.reset_channel();
+  bool has_idle_peer = false;
+  bool has_faster_peer = false;
+  for (Peer& other : peers_) {
+    const BulkChannel* const other_channel = other.link.find_channel();
+    if (other_channel == nullptr || other.comparison == nullptr ||
+        !other.comparison->source.can_replace(now, *other_channel, source))
+      continue;
+    has_idle_peer = true;
+    has_faster_peer |= other.transfer.may_be_faster_than(peer.transfer);
+  }
+  const bool was_lagging = peer.transfer.is_lagging();
+  peer.transfer.add_sample(now, has_idle_peer, channel.get_received_bytes(), channel.get_round_trip());
+  if (!peer.transfer.is_lagging()) return;
+  peer.rate_expiry_time = now + kRateLifetime;
+  // `has_faster_peer` refers to the rate of the previous sample.
+  if (!was_lagging || !has_faster_peer) return;
+  log_limited(spdlog::level::warn, "{}: {} sends slowly, so another peer gets its requests", name_,
+              peer.link.get_name());
+  channel.close();
 }
 
 void ReplicaSet::process_inventory(Instant now, Peer& peer, InventoryReply reply) {

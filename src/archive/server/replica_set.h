@@ -7,6 +7,7 @@
 
 #include "archive/protocol/archive_link.h"
 #include "archive/protocol/status.h"
+#include "archive/protocol/transfer_monitor.h"
 #include "archive/server/backfill.h"
 #include "archive/server/catch_up_tracker.h"
 #include "archive/server/live_recorder.h"
@@ -74,6 +75,8 @@ class ReplicaSet {
     Instant writable_time;  // When it last replied that its disk works.
     std::unique_ptr<Comparison> comparison;
     DiskIds disk_ids;
+    TransferMonitor transfer;  // Counts only the time for which an idle peer has packets that this one owes.
+    Instant rate_expiry_time = kNever;
     bool has_replied = false;
     bool is_draining = false;  // By its own configuration.
     bool is_lost = false;
@@ -81,6 +84,7 @@ class ReplicaSet {
   };
 
   Instant poll_peer(Instant now, Peer& peer);
+  void review_transfer(Instant now, Peer& peer, BulkChannel& channel);
   void process_inventory(Instant now, Peer& peer, InventoryReply reply);
   void apply_summary(Comparison& comparison, StreamSummary summary) const;
   void apply_aged_inventories(Instant now, Comparison& comparison);

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/archive/test_cluster.h"
 
@@ -107,7 +107,7 @@ TEST_F(SlowLink, AReplayReturnsToTheFastestOfThreeSlowArchives) {
 TEST_F(SlowLink, ARebuildLeavesThePeerBehindItAndStoresEachPacketOnce) {
   limit_rate(1, 2, 0.3);
   const double rebuild_seconds = measure_rebuild_seconds(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebuild_seconds, 15), "rebuild_seconds");
+  EXPECT_LT(rebuild_seconds, 15);
   cluster_.run_for(60s);
   EXPECT_EQ(cluster_.count_stored_packets(2), cluster_.count_stored_packets(1));
 }
@@ -121,7 +121,7 @@ TEST_F(SlowLink, ARebuildBehindItDuplicatesLittleTraffic) {
 TEST_F(SlowLink, ARebuildLeavesAModeratelySlowPeer) {
   limit_rate(1, 2, 7);
   const double rebuild_seconds = measure_rebuild_seconds(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebuild_seconds, 8), "rebuild_seconds");
+  EXPECT_LT(rebuild_seconds, 8);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "archive/replay/transfer_monitor.h"
+#include "archive/protocol/transfer_monitor.h"
 
 #include <algorithm>
 #include <utility>

@@ -15,6 +15,7 @@ class TransferMonitor {
   void add_reply(Instant now, Duration span);
   // The channel has closed. The measured rate stays.
   void reset_channel();
+  void discard_rate() { lagging_rate_.reset(); }
   // True while the open channel is clearly slower than real time.
   bool is_lagging() const { return is_lagging_; }
   // False if this link has lagged too, and was not clearly faster than `lagging`.
