@@ -41,4 +41,10 @@ So a power loss while the live path is late again costs up to 3 s, and `APowerLo
 Two runs of `ce5d0695`, on another guest and without the release beside them, saved within 6.6 and 8.4 s, used 76 and 87 CPU seconds in the publishers, and missed 0 and 7,638
 packets, at 0.1 and 3.2% of steal. That is the release's range on these guests, and **both still fail** the scenario's limit of 5 s. A third run's output was lost.
 
-**Next.** Measure `bab3356c` by itself, with the cheap conditions first.
+**Fixed for a spool on a disk of its own.** The loop needs a shared disk, and a publisher can see that: archives report their disk IDs. A late live path causes a sync every 0.5 s only if no archive has
+reported the spool's disk, and that disk is known. In a network of loopback addresses, archives salt the IDs with their names, so they still count as separate copies and a publisher still recognizes its disk.
+So runs on one machine, and simulations, sync exactly as before. The cheap conditions come first. This was not run at full size.
+
+**Cost.** Up to two syncs a second on the venue's own disk while archives report over 0.5 s late. Many publishers on one disk without an archive each do that. They already synced every second from a lag of 2 s.
+
+**Tests.** `SpoolFiles.APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds` passes. `APowerLossCostsAtMost600MillisecondsOnTheDiskOfAnArchive` is expected to fail.

@@ -22,3 +22,4 @@ The new timing changed seed 0 of `RandomFaults.SavedPacketsAreLostWithoutSyncs`,
 as seeds 33 and 34 did before. Nothing is stored that could order those, so that control no longer checks the order of gaps.
 
 **Undone.** Those syncs [slowed saving on a busy host](late-path-syncs-slow-saving.md), so the test is an expected failure again.
+They are back for a spool whose disk no archive uses.

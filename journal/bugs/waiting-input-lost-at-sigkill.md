@@ -23,9 +23,21 @@ The log cannot replace a packet, so a PAT whose keyframe flag is undecided goes 
 
 A publisher's first second: [bug-first-second-lost-at-sigkill.md](first-second-lost-at-sigkill.md).
 
-**Still open.** The input that waits for a due change of encoder, or for the later leg of a merge, is not written ahead
-(`InputSwitcherTest.ReservesThePacketsThatWaitForASwitch` is expected to fail). Neither has a sequence number yet, so it could only go into a tentative epoch. That design was not built.
-Each such epoch costs a synced write of the epoch records, and a merge of lossy legs starts a wait many times a second. One lasting epoch would bring decided packets back after a SIGKILL, and those
-of a backup encoder would be `pending` alternates, with status 4. The loss is at most 0.5 s, directly before the publisher's downtime.
+## Input that waits for a change of encoder, or for the later leg of a merge
+
+**Cause.** It has no sequence number, and may never get one. A tentative epoch for each wait would cost a synced write of the epoch records, and a merge of lossy legs starts a wait many times a second.
+
+**Fix.** The combiner lists what it would output if the wait ended now, and the spool writes that to a stream of its own. No decision has to be recorded: a packet is decided once the publisher's
+epoch has a later timestamp, and the next publisher finds both in the log. It saves the rest as a tentative epoch, which a replay inserts into the break.
+
+**Rejected.** Appending the packets to the killed publisher's epoch. Its last packets can have aired without being spooled, so a sequence number would get two payloads.
+
+**Tests.** `UndecidedInputTest`, `InputSwitcherTest.ListsThePacketsThatWait*`, `RtpMerger.ListsEachPacketThatWaitsForTheLaterLegOnce`, `test_sigkill_loses_no_input_that_waits_for_the_later_leg_of_a_merge`.
+The first of the switcher's tests replaces the expected failure, which asked for a reservation. A reservation binds the switcher, so none is possible before the timeout.
+
+**Cost.** While a leg with losses is earlier than the other one, each packet is written to the page cache twice. A backlog loses at most 3% of the spool to that. There is no further sync.
+A replay reports a `discontinuity` before the recovered packets. If a standby with a third encoder has taken over, they are a `pending` alternate.
+
+**Still open.** Undecided input is not written before a node has confirmed the clock, because a correction would need a record. Neither is it while a sixteenth of the spool is in use.
 
 The lead is lost if the standby's spool is lost with it.

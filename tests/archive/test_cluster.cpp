@@ -127,7 +127,12 @@ void TestCluster::start_publisher(const Grant& grant, uint64_t max_spool_bytes) 
   };
   saver = std::make_unique<Saver>(
       make_host_environment(publisher_host_, issue_credentials(make_client_identity("venue", grant))),
-      SaverOptions{kFeed, contacts_, max_spool_bytes, on_saved}, make_simulated_disk(spool));
+      SaverOptions{.feed = kFeed,
+                   .archives = contacts_,
+                   .max_spool_bytes = max_spool_bytes,
+                   .on_saved = on_saved,
+                   .read_spool_disk_ids = read_spool_disk_ids},
+      make_simulated_disk(spool));
   publisher_host_.node = saver.get();
 }
 

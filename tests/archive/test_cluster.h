@@ -99,6 +99,7 @@ class TestCluster {
   std::shared_ptr<NetworkConfig> config = std::make_shared<NetworkConfig>();
   std::deque<ArchiveHost> archives;
   std::shared_ptr<SimulatedFileSystem> spool;
+  std::function<DiskIds()> read_spool_disk_ids;  // As in SaverOptions.
   std::unique_ptr<Saver> saver;
   EpochId epoch{};
   EpochRanges published;

@@ -29,6 +29,8 @@ void TestPublisher::start() {
   publication_->are_timestamps_final = true;
   publication_->monotonic_clock_id = boot_id;
   const auto on_saved = [this](Instant, EpochId saved_epoch, SequenceRange range) {
+    // The spool makes the epochs of undecided input.
+    if (has_undecided_input_ && !published.contains(saved_epoch)) return;
     for (Sequence sequence = range.begin; sequence < range.end; ++sequence)
       saved.insert(published.at(saved_epoch).at(sequence));
   };
@@ -92,6 +94,12 @@ void TestPublisher::publish(PayloadId id, Duration age, uint8_t rtp_step) {
     tap.on_epoch_start(TestCluster::kFeed, epoch, 0);
     if (cut_) tap.on_cut(TestCluster::kFeed, epoch, *cut_);
   }
+}
+
+void TestPublisher::add_undecided(PayloadId id, Duration age) {
+  has_undecided_input_ = true;
+  saver_->add_undecided_packet(cluster_.network.get_time() - age, make_id_payload(id),
+                               id.second % kTestKeyframeInterval == 0);
 }
 
 void TestPublisher::record_silence() { publication_->epochs[epoch].air_time.add(timestamps_.back(), get_time()); }

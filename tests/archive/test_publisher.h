@@ -26,6 +26,8 @@ class TestPublisher {
   void publish(PayloadId id, Duration age = {}, uint8_t rtp_step = 0);
   // As the packet that publish will get after `index` others, once `wait` has passed.
   void write_ahead(PayloadId id, size_t index, Duration wait, bool is_keyframe_final);
+  // Waits for a decision between two inputs. `age` is as in publish.
+  void add_undecided(PayloadId id, Duration age = {});
   // Counts the time since the last packet as air time, as during the silence of an encoder.
   void record_silence();
   // A cut after all but the last `unaired_count` packets, by `successor`, whose input is `lag` later.
@@ -60,6 +62,7 @@ class TestPublisher {
   std::vector<WallTime> timestamps_;  // Of `epoch`.
   std::optional<WallTime> air_end_;
   uint64_t input_run_ = 0;
+  bool has_undecided_input_ = false;
 };
 
 struct PayloadRecord final : FollowListener {

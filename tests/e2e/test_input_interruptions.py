@@ -1,5 +1,6 @@
 """Inputs across restarts of the encoder and stalls of the publisher."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -50,6 +51,33 @@ def test_a_merge_with_a_short_delay_repairs_a_restarted_stream(network):
             sender.sendto(header + b"%1316d" % index, (network.host, port))
     assert network.stop_process("publisher") == 0
     assert list(map(int, recording.replay_bytes().split())) == list(range(600))
+
+
+def test_sigkill_loses_no_input_that_waits_for_the_later_leg_of_a_merge(network):
+    legs = ["--input", f"rtp://{network.host}:7000", "--input", f"rtp://{network.host}:7002", "--input-mode", "merge"]
+    recording = start_publisher(network, *legs)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for index in range(340):
+            packet = struct.pack("!BBHII", 0x80, 33, index, index, 7) + b"%1316d" % index
+            for port in (7000, 7002) if index < 300 else (7000,) if index > 300 else ():
+                sender.sendto(packet, (network.host, port))
+            time.sleep(0.004 if index < 300 else 0)
+    spool_directory = network.directory / "spool"
+
+    def is_wait_spooled():
+        spooled = b""
+        for path in spool_directory.rglob("*.log"):
+            with contextlib.suppress(FileNotFoundError):
+                spooled += path.read_bytes()
+        return b"feed-0/undecided" in spooled and b"%1316d" % 339 in spooled
+
+    wait_until(is_wait_spooled, "the packets after the hole are spooled while they wait")
+    network.stop_process("publisher", signal.SIGKILL)
+    options = ["--profile", recording.venue, "--feed", "feed-0", "--events", network.directory / "next.jsonl"]
+    network.start_process("next", "publish", *options, "--spool-dir", spool_directory, *legs)
+    wait_until(lambda: read_events(network.directory / "next.jsonl", "ready"), "the next publisher is accepted")
+    assert network.stop_process("next") == 0
+    assert list(map(int, recording.replay_bytes().split())) == [index for index in range(340) if index != 300]
 
 
 def test_a_burst_of_rejected_packets_is_counted_in_full(network):

@@ -4,6 +4,7 @@
 
 #include "app/cli/process_setup.h"
 #include "archive/save/directories.h"
+#include "archive/storage/device_id.h"
 #include "media/rtp/rtp_step.h"
 #include "operations/monitoring/node_monitor.h"
 #include "operations/monitoring/resource_report.h"
@@ -111,9 +112,12 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
   const auto on_alarm = [this](Instant, const Alarm& alarm, bool is_raised) {
     setup_.events.write_event(is_raised ? "alarm" : "alarm_cleared", {{"name", alarm.name}, {"reason", alarm.message}});
   };
+  const std::vector<std::filesystem::path> directories =
+      list_spool_directories(spool_root, trust_anchor, setup_.feed).value();
+  const auto read_ids = [path = directories.front().parent_path()] { return read_disk_ids(path).value_or(DiskIds{}); };
   saver_.emplace(network.create_environment(setup_.credentials),
                  SaverOptions{setup_.feed, setup_.profile.archives, max_spool_bytes, on_saved, on_alarm, publication_,
-                              setup_.profile.ingests.size()},
+                              setup_.profile.ingests.size(), read_ids},
                  std::move(*spool));
   spool_root_ = spool_root;
   saver_network_ = &network.get_udp_network();
@@ -127,8 +131,7 @@ Result<> PublishSession::start_saving(ClientNetwork& network, const std::filesys
   // A copy, because it runs on another thread and collects the archives' clocks by itself.
   const auto clock_state = std::make_shared<PublicationState>(PublicationState{
       .monotonic_clock_id = publication_->monotonic_clock_id, .read_clock_lead = read_monotonic_clock_lead});
-  abandoned_spool_saver_.emplace(list_spool_directories(spool_root, trust_anchor, setup_.feed).value(),
-                                 setup_.credentials, setup_.interfaces,
+  abandoned_spool_saver_.emplace(directories, setup_.credentials, setup_.interfaces,
                                  SaverOptions{setup_.feed,
                                               setup_.profile.archives,
                                               max_spool_bytes,
@@ -277,7 +280,11 @@ Instant PublishSession::publish_packets(Instant now) {
     if (!added) reject_packet(now, added.error().message);
   }
   marked_packets_.clear();
-  if (saver_) write_held_packets(now);
+  if (saver_) {
+    write_held_packets(now);
+    for (const auto& [packet, output_time] : inputs_.list_undecided_packets(now))
+      saver_->add_undecided_packet(output_time, packet->payload, packet->is_keyframe);
+  }
   return std::min(deadline, report_rejections(now));
 }
 

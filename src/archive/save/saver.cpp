@@ -5,6 +5,7 @@
 #include "archive/protocol/alarm_set.h"
 #include "archive/protocol/archive_link.h"
 #include "archive/protocol/fetch.h"
+#include "archive/protocol/trial_disk_ids.h"
 #include "archive/save/acknowledgements.h"
 #include "archive/save/backlog_scheduler.h"
 #include "archive/save/spool.h"
@@ -42,6 +43,7 @@ struct ArchiveState {
   Instant answered_offer_time = kLongAgo;
   std::optional<Duration> clock_offset;  // A lower bound of its monotonic clock minus this one.
   std::optional<ArchiveRoster> roster;   // The last one, also of an earlier channel. Release 0.3.0 sends none.
+  std::optional<DiskIds> disk_ids;       // Likewise.
   bool is_roster_current = false;        // It is of this channel.
   bool is_unlisted = false;              // It has left network.toml, so it gets no packet and counts as no copy.
 };
@@ -61,6 +63,7 @@ class Saver::State {
         acknowledgements_(options_.archives.size()) {
     for (const NodeContact& contact : options_.archives)
       archives_.push_back({ArchiveLink(contact, environment.uplinks)});
+    if (options_.read_spool_disk_ids) start_disk_lookup();
   }
 
   Instant poll(Instant now) {
@@ -73,6 +76,7 @@ class Saver::State {
       alarm_time_ = now + kOfferInterval;
       update_alarms(now);
       spool.set_received_end(find_received_end(now));
+      spool.set_disk_separate(is_spool_disk_separate());
       limit_backlog(now);
     }
     for (size_t index = 0; index < archives_.size(); ++index) {
@@ -125,6 +129,21 @@ class Saver::State {
   Spool spool;
 
  private:
+  void start_disk_lookup() {
+    spool.get_disk().submit(DiskQueue::kRead, [this, read_ids = options_.read_spool_disk_ids](FileSystem& file_system) {
+      // The listing waits until the spool's directory exists.
+      return [this, ids = file_system.list_files() ? read_ids() : DiskIds{}](Instant) { spool_disk_ids_ = ids; };
+    });
+  }
+
+  bool is_spool_disk_separate() const {
+    return !spool_disk_ids_.empty() && std::ranges::none_of(archives_, [this](const ArchiveState& archive) {
+      return archive.disk_ids &&
+             (has_common_disk(*archive.disk_ids, spool_disk_ids_) ||
+              has_common_disk(*archive.disk_ids, make_trial_disk_ids(archive.link.get_name(), spool_disk_ids_)));
+    });
+  }
+
   // The end of a standby's run is in no file, so the archives that answer have to get it from this process.
   void review_final_answers(Instant now) {
     finish_time_ = std::min(finish_time_, now);
@@ -226,6 +245,7 @@ class Saver::State {
         if (now >= trust_time_) archive.server.add_request(*channel, std::move(*request));
       } else if (auto report = decode_message<SaveReport>(message)) {
         archive.refusal.clear();
+        archive.disk_ids = report->disk_ids;
         archive.clock_offset = report->send_time - now;
         // Only the first report after an offer is sent at once.
         if (options_.publication != nullptr &&
@@ -409,6 +429,7 @@ class Saver::State {
   Acknowledgements acknowledgements_;
   std::vector<ArchiveState> archives_;
   BacklogScheduler backlog_scheduler_{spool};
+  DiskIds spool_disk_ids_;
   Instant trust_time_ = kNever;
   Instant alarm_time_ = kLongAgo;
   uint64_t saved_count_ = 0;
@@ -431,6 +452,10 @@ void Saver::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyfr
 
 void Saver::add_tentative_packet(const PacketHeader& header, Bytes payload) {
   state_->spool.add_tentative_packet(header, payload);
+}
+
+void Saver::add_undecided_packet(Instant arrival_time, Bytes payload, bool is_keyframe) {
+  state_->spool.add_undecided_packet(arrival_time, payload, is_keyframe);
 }
 
 void Saver::finish() { state_->finish(); }

@@ -8,6 +8,7 @@
 
 #include "archive/protocol/status.h"
 #include "archive/storage/disk.h"
+#include "archive/storage/disk_ids.h"
 #include "core/config/network_config.h"
 #include "core/feed/publication_state.h"
 #include "transport/connection/environment.h"
@@ -26,6 +27,9 @@ struct SaverOptions {
   // The Publisher's. If it is null, timestamps are final, and archives learn air time only from the live path.
   std::shared_ptr<PublicationState> publication;
   size_t ingest_count = 0;  // Of the Publisher that shares the credentials, and so the revocations.
+  // Identifies the spool's disks. It runs on a thread of the disk, and may block. Without a result, they count as
+  // shared.
+  std::function<DiskIds()> read_spool_disk_ids;
 };
 
 // Needs a socket of its own: `environment.network` is not the Publisher's.
@@ -42,6 +46,9 @@ class Saver final : public Node {
   // Takes the packets of PublisherOptions::on_tentative_packet. Those from the grant's start on are saved once their
   // timestamps are final, unless their epoch is PublicationState::waiting_epoch or has left PublicationState::epochs.
   void add_tentative_packet(const PacketHeader& header, Bytes payload);
+  // Takes the packets of InputCombiner::list_undecided_packets. If this process is killed before add_packet has got a
+  // later one, the next publisher saves them in an epoch of their own.
+  void add_undecided_packet(Instant arrival_time, Bytes payload, bool is_keyframe);
   // No packet follows. Archives then record the end of the epoch, which proves a replay of it complete.
   void finish();
   // True when every packet, and the end of each epoch that has one, is saved and has left the spool. Exiting earlier

@@ -34,6 +34,9 @@ constexpr size_t kMaxOfferedEpochs = 32;
 constexpr Duration kRotationInterval = 3s;
 constexpr size_t kMaxOfferedRanges = 32;
 constexpr size_t kMaxOfferedSavedRanges = 8;
+// A merge with a lossy leg writes each packet twice, and only whole segments are freed. So undecided input uses only
+// this part of the spool, and a backlog loses at most half of that.
+constexpr uint64_t kUndecidedSpaceDivisor = 16;
 // A smaller change of the host's clock is not worth a write of the epoch records.
 constexpr Duration kMinClockStep = 100ms;
 
@@ -78,6 +81,7 @@ void Spool::add_packet(Instant now, const PacketHeader& header, Bytes payload) {
   marks_.add_packet(now, header);
   epoch_bytes_ += payload.size();
   next_sequence_ = header.sequence + 1;
+  last_timestamp_ = header.timestamp;
   source_clock_offset_ = header.timestamp.time_since_epoch() - now.time_since_epoch();
   unsaved_[header.epoch].add(SequenceRange{header.sequence, next_sequence_});
   if (arrivals_.empty() || arrivals_.back().epoch != header.epoch || now >= arrivals_.back().time + kArrivalInterval)
@@ -113,6 +117,22 @@ void Spool::write_ahead(const PacketHeader& header, Bytes payload, bool is_keyfr
   PacketRun run;
   run.append(record);
   log_.append(get_provisional_stream(header.epoch), ahead_epoch_start_, std::move(run));
+}
+
+// A standby that does not record has no packet in its epoch. A timestamp that may be corrected would need a record.
+void Spool::add_undecided_packet(Instant arrival_time, Bytes payload, bool is_keyframe) {
+  if (publication_ == nullptr || !publication_->are_timestamps_final) return;
+  if (log_.get_index().get_file_bytes() > max_bytes_ / kUndecidedSpaceDivisor) return;
+  const std::optional<StampedEpoch>& stamped = publication_->stamped_epoch;
+  if (!stamped || stamped->id != current_epoch_) return;
+  undecided_.add_packet(
+      {stamped->id, 0, WallTime{arrival_time.time_since_epoch() + stamped->clock_offset}, is_keyframe}, payload);
+}
+
+void Spool::write_undecided_packets() {
+  const bool is_stamping = !is_finished_ && publication_ != nullptr && publication_->stamped_epoch &&
+                           publication_->stamped_epoch->id == current_epoch_;
+  undecided_.write_packets(is_stamping ? current_epoch_ : std::nullopt, last_timestamp_);
 }
 
 void Spool::append_ahead_batch() {
@@ -195,10 +215,21 @@ void Spool::run_completions(Instant now, WallTime wall_time) {
   }
 }
 
+WallTime Spool::find_last_spooled_time(EpochId epoch) const {
+  WallTime time;
+  for (const StreamKey& stream : {StreamKey{feed_, epoch}, get_provisional_stream(epoch)}) {
+    const StreamIndex& index = log_.get_index().get_stream(stream);
+    if (const SequenceRange held = index.get_held().get_bounds(); !held.is_empty())
+      time = std::max(time, index.find_entry(held.end - 1)->last_timestamp);
+  }
+  return time;
+}
+
 void Spool::adopt_recovered_epochs(Instant now, WallTime wall_time) {
   const std::map<StreamKey, RangeSet> recovered = log_.take_recovered_packets();
   if (recovered.empty()) return;
   for (const auto& [stream, packets] : recovered) {
+    if (undecided_.is_undecided_stream(stream)) undecided_.restore_stream(stream, find_last_spooled_time(stream.epoch));
     if (stream.feed != feed_ && stream.feed != provisional_feed_) continue;
     if (stream.feed == provisional_feed_) restore_provisional_packets(stream.epoch, packets);
     const StreamIndex& index = log_.get_index().get_stream(stream);
@@ -225,7 +256,7 @@ void Spool::add_earlier_packets(Instant now, const StreamKey& stream, const Rang
 void Spool::adopt_tentative_epochs(Instant now, WallTime wall_time) {
   const auto find_record = [&](EpochId epoch, bool is_leftover) {
     const bool has_record = is_leftover ? record_file_.get_records().contains(epoch) : is_own(epoch);
-    return has_record ? std::optional(get_record(epoch)) : std::nullopt;
+    return has_record || undecided_.is_restored(epoch) ? std::optional(get_record(epoch)) : std::nullopt;
   };
   const std::optional<EpochId> waiting_epoch = publication_ != nullptr ? publication_->waiting_epoch : std::nullopt;
   const Duration clock_lag =
@@ -413,23 +444,32 @@ bool Spool::needs_sync(Instant now) const {
   return oldest != arrivals_.end() && now - oldest->time > kSyncLag;
 }
 
-// True if an old packet has no copy at an archive. A live path that is only late may be due to a busy disk, and syncs
-// would slow that disk further.
-bool Spool::has_only_copy(Instant now) const {
-  if (tentative_.get_start_time() < now - kLiveStallTimeout) return true;
-  if (!current_epoch_ || now - live_progress_time_ < kLiveStallTimeout) return false;
+// Empty unless an old packet has no copy at an archive. A live path that is only late may be due to an archive's busy
+// disk, so it causes no sync of that disk, and elsewhere only as many as the same bound on the loss requires.
+std::optional<Duration> Spool::find_only_copy_sync_interval(Instant now) const {
+  if (tentative_.get_start_time() < now - kLiveStallTimeout) return kOnlyCopySyncInterval;
+  const bool is_advancing = now - live_progress_time_ < kLiveStallTimeout;
+  if (!current_epoch_ || (is_advancing && !is_disk_separate_)) return {};
+  // Each poll gets here, so the usual case builds no range set.
+  const auto old = std::find_if(arrivals_.rbegin(), arrivals_.rend(), [&](const Arrival& arrival) {
+    return arrival.epoch != current_epoch_ || arrival.time < now - kLiveStallTimeout;
+  });
+  if (is_advancing && (old == arrivals_.rend() || old->range.end <= live_end_)) return {};
   const RangeSet undelivered = select_unsaved(*current_epoch_, {{live_end_, kEndOfSequences}});
-  return !undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty();
+  if (undelivered.get_difference(select_unsaved_since(now - kLiveStallTimeout)).is_empty()) return {};
+  return is_advancing ? kLiveStallTimeout : kOnlyCopySyncInterval;
 }
 
 // Returns when to call it again.
 Instant Spool::sync_only_copy(Instant now) {
-  if (!log_.has_unsynced_commit() || !has_only_copy(now)) return kNever;
-  if (now >= only_copy_sync_time_ + kOnlyCopySyncInterval) {
+  if (!log_.has_unsynced_commit()) return kNever;
+  const std::optional<Duration> interval = find_only_copy_sync_interval(now);
+  if (!interval) return kNever;
+  if (now >= only_copy_sync_time_ + *interval) {
     only_copy_sync_time_ = now;
     log_.start_sync();
   }
-  return log_.has_unsynced_commit() ? only_copy_sync_time_ + kOnlyCopySyncInterval : kNever;
+  return log_.has_unsynced_commit() ? only_copy_sync_time_ + *interval : kNever;
 }
 
 Instant Spool::poll(Instant now) {
@@ -437,6 +477,7 @@ Instant Spool::poll(Instant now) {
   if (publication_ != nullptr && publication_->stamped_epoch && publication_->stamped_epoch->id != ahead_epoch_)
     discard_ahead_packets();
   append_ahead_batch();
+  write_undecided_packets();
   // Packets that may never be saved leave room for the others.
   tentative_.write_packets(now, log_.get_index().get_file_bytes() > max_bytes_ / 2 || log_.get_write_error());
   bool is_syncing = false;
@@ -485,6 +526,7 @@ RangeSet Spool::select_overdue_pending(Instant now, EpochId epoch) const {
 
 // The end of an earlier publisher's epoch tells a replay that this host has nothing later, unless an offer names it.
 bool Spool::may_have_unoffered_input(Instant now) const {
+  if (undecided_.is_restoring()) return true;
   if (publication_ == nullptr || !publication_->stamped_epoch || is_finished_) return false;
   if (current_epoch_) return provisional_clock_.has_value();
   return now < start_time_ + kMaxFirstInputDelay || publication_->waiting_epoch;
@@ -656,9 +698,10 @@ std::string Spool::describe_discarded_input(Instant now) const {
 
 bool Spool::is_drained() const {
   return unsaved_.empty() && marks_.is_drained() &&
-         (log_.get_open_error() || (has_adopted_ && tentative_.list_epochs().empty() && log_.is_idle() &&
-                                    !log_.has_incomplete_segments() && links_.is_idle() && record_file_.is_idle() &&
-                                    (record_file_.get_records().empty() || are_records_blocked())));
+         (log_.get_open_error() ||
+          (has_adopted_ && tentative_.list_epochs().empty() && !undecided_.is_restoring() && log_.is_idle() &&
+           !log_.has_incomplete_segments() && links_.is_idle() && record_file_.is_idle() &&
+           (record_file_.get_records().empty() || are_records_blocked())));
 }
 
 std::string Spool::describe_failure(Instant now) const {

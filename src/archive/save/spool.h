@@ -11,6 +11,7 @@
 #include "archive/save/spool_links.h"
 #include "archive/save/spool_marks.h"
 #include "archive/save/tentative_epochs.h"
+#include "archive/save/undecided_input.h"
 #include "archive/storage/monitored_disk.h"
 #include "archive/storage/segment_log.h"
 
@@ -29,6 +30,7 @@ class Spool {
   // As in Saver.
   void write_ahead(const PacketHeader& header, Bytes payload, bool is_keyframe_final);
   void add_tentative_packet(const PacketHeader& header, Bytes payload) { tentative_.add_packet(header, payload); }
+  void add_undecided_packet(Instant arrival_time, Bytes payload, bool is_keyframe);
   // No packet follows.
   void finish() {
     marks_.end_epoch();
@@ -41,6 +43,8 @@ class Spool {
   RangeSet release_packets(EpochId epoch, const RangeSet& ranges);
   // Two archives have the current epoch's packets below `end`, at least in memory.
   void set_received_end(Sequence end) { received_end_ = end; }
+  // No archive uses the spool's disk, so a sync delays none.
+  void set_disk_separate(bool is_separate) { is_disk_separate_ = is_separate; }
   // The live path has brought the packets below `end` of `epoch` to an archive.
   void note_live_end(Instant now, EpochId epoch, Sequence end);
   std::optional<EpochId> get_current_epoch() const { return current_epoch_; }
@@ -82,6 +86,7 @@ class Spool {
   std::string describe_read_error() const;
   // Empty unless the disk hangs.
   std::string describe_stall(Instant now) const;
+  Disk& get_disk() { return disk_; }
   SegmentLog& get_log() { return log_; }
   const SegmentLog& get_log() const { return log_; }
 
@@ -101,7 +106,7 @@ class Spool {
   void rotate_offered_epochs(Instant now);
   RangeSet select_overdue_pending(Instant now, EpochId epoch) const;
   bool needs_sync(Instant now) const;
-  bool has_only_copy(Instant now) const;
+  std::optional<Duration> find_only_copy_sync_interval(Instant now) const;
   Instant sync_only_copy(Instant now);
   Duration measure_clock_lag(Duration host_offset) const;
   void count_discarded_input(Instant now, WallTime wall_time);
@@ -123,6 +128,8 @@ class Spool {
   void append_ahead_batch();
   void discard_ahead_packets();
   void restore_provisional_packets(EpochId epoch, const RangeSet& packets);
+  WallTime find_last_spooled_time(EpochId epoch) const;
+  void write_undecided_packets();
   void adopt_recovered_epochs(Instant now, WallTime wall_time);
   void add_earlier_packets(Instant now, const StreamKey& stream, const RangeSet& packets, WallTime wall_time);
   void adopt_tentative_epochs(Instant now, WallTime wall_time);
@@ -142,8 +149,10 @@ class Spool {
   SpoolLinks links_;
   SegmentLog log_;
   TentativeEpochs tentative_;
+  UndecidedInput undecided_{feed_, log_, tentative_};
   bool has_adopted_ = false;
   bool is_finished_ = false;
+  bool is_disk_separate_ = false;
   Instant start_time_ = kNever;                        // Of the first run_completions.
   std::optional<ProvisionalClock> provisional_clock_;  // Of the epochs of `publication_`.
   EpochRecords finalized_records_;                     // Replace the provisional ones that the file held at first.
@@ -159,6 +168,7 @@ class Spool {
   Sequence live_end_ = 0;
   Instant live_progress_time_ = kLongAgo;  // When `live_end_` last rose.
   Instant epoch_start_time_;
+  WallTime last_timestamp_;
   uint64_t epoch_bytes_ = 0;
   PacketRun batch_;
   size_t previous_batch_bytes_ = 0;

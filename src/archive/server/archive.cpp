@@ -6,6 +6,7 @@
 #include <list>
 
 #include "archive/protocol/alarm_set.h"
+#include "archive/protocol/trial_disk_ids.h"
 #include "archive/server/archive_session.h"
 #include "archive/server/live_recorder.h"
 #include "archive/server/scrubber.h"
@@ -55,7 +56,8 @@ class Archive::State {
   void set_config(Instant now, std::shared_ptr<const NetworkConfig> config) {
     config_ = std::move(config);
     endpoint.set_revoked_serials(now, config_->revoked_serials);
-    disk_ids_ = options_.disk_ids.empty() || is_trial_network(*config_) ? DiskIds{hash_text(name_)} : options_.disk_ids;
+    disk_ids_ = options_.disk_ids.empty() || is_trial_network(*config_) ? make_trial_disk_ids(name_, options_.disk_ids)
+                                                                        : options_.disk_ids;
     ledger_.quotas.set_feeds(config_->feeds);
     if (replicas_) replicas_->set_config(now, *config_);
     for (ArchiveSession& session : sessions_) {

@@ -63,6 +63,9 @@ class InputGroup {
   // As in InputCombiner. With `is_ending`, the inputs are no longer judged.
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output);
   std::optional<HeldPacket> reserve_held_packet(size_t index) { return get_combiner().reserve_held_packet(index); }
+  std::vector<UndecidedPacket> list_undecided_packets(Instant now) {
+    return get_combiner().list_undecided_packets(now);
+  }
   // The operator's command: see InputSwitcher::select_input.
   void select_input(size_t input_index);
   // Reports the losses and errors that are not reported yet.

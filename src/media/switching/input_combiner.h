@@ -5,6 +5,12 @@
 
 namespace feedrelay {
 
+// A packet that waits for a decision between the inputs.
+struct UndecidedPacket {
+  const InputPacket* packet = nullptr;
+  Instant output_time;  // The arrival time that it would have in the output.
+};
+
 class InputCombiner {
  public:
   virtual ~InputCombiner() = default;
@@ -15,6 +21,9 @@ class InputCombiner {
   // The packet that take_packets will append after `index` others, if that is known. The combiner is then bound to it.
   // Valid until the next call of the others.
   virtual std::optional<HeldPacket> reserve_held_packet(size_t index) = 0;
+  // The packets that cannot be reserved, and that would be output next if the wait ended now, in order. Each is listed
+  // once, and the combiner is not bound to it. Call it after take_packets. Valid until the next call of the others.
+  virtual std::vector<UndecidedPacket> list_undecided_packets(Instant now) = 0;
 };
 
 }  // namespace feedrelay

@@ -17,6 +17,7 @@ constexpr Duration kPictureEndTimeout = 100ms;
 
 void InputSwitcher::add_packet(Instant /*now*/, size_t input_index, InputPacket packet) {
   inputs_[input_index].marker.add_packet(std::move(packet));
+  ++inputs_[input_index].unlisted_count;
 }
 
 Instant InputSwitcher::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {
@@ -67,6 +68,35 @@ std::optional<HeldPacket> InputSwitcher::reserve_held_packet(size_t index) {
   reserved_count_ = std::max(reserved_count_, index + 1);
   reserved_time_ = std::max(reserved_time_, held.packet->arrival_time);
   return held;
+}
+
+// The active input's content waits for the preferred one's keyframe flags, and another input's for the active one's
+// timeout. That input has the only pictures once the active one has missed a few.
+std::vector<UndecidedPacket> InputSwitcher::list_undecided_packets(Instant /*now*/) {
+  std::vector<UndecidedPacket> packets;
+  const std::optional<size_t> alternative = find_alternative();
+  if (!alternative || is_off_air_) return packets;
+  const Instant content_time = healths_[active_index_].get_content_time();
+  if (reservable_time_ < content_time) {
+    list_packets(active_index_, reservable_time_ + 1ns, packets);
+  } else if (healths_[*alternative].get_content_time() > content_time + kPictureEndTimeout) {
+    const Instant earliest_time = std::max(get_earliest_switch_time(), content_time - kMaxRestamping);
+    if (const std::optional<Instant> keyframe_time = find_keyframe_time(*alternative, earliest_time))
+      list_packets(*alternative, *keyframe_time, packets);
+  }
+  return packets;
+}
+
+void InputSwitcher::list_packets(size_t input_index, Instant earliest_time, std::vector<UndecidedPacket>& packets) {
+  InputBuffer& input = inputs_[input_index];
+  const size_t marked_count = input.packets.size();
+  const size_t count = marked_count + input.marker.get_held_count();
+  for (size_t index = count - std::min(count, std::exchange(input.unlisted_count, 0)); index < count; ++index) {
+    const InputPacket* const packet =
+        index < marked_count ? &input.packets[index] : input.marker.get_held_packet(index - marked_count).packet;
+    if (packet->arrival_time >= earliest_time)
+      packets.push_back({packet, std::max({packet->arrival_time, aired_time_, reserved_time_})});
+  }
 }
 
 Instant InputSwitcher::get_earliest_switch_time() const {

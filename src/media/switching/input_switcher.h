@@ -39,6 +39,7 @@ class InputSwitcher final : public InputCombiner {
   void add_packet(Instant now, size_t input_index, InputPacket packet) override;
   Instant take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) override;
   std::optional<HeldPacket> reserve_held_packet(size_t index) override;
+  std::vector<UndecidedPacket> list_undecided_packets(Instant now) override;
 
   // Makes `input_index` the preferred input. It airs from its next keyframe at which it is healthy.
   void select_input(size_t input_index);
@@ -50,6 +51,7 @@ class InputSwitcher final : public InputCombiner {
   struct InputBuffer {
     KeyframeMarker marker;
     std::deque<InputPacket> packets;  // Marked, and neither aired nor too old to be.
+    size_t unlisted_count = 0;        // Of the last added packets, which list_undecided_packets has not passed.
     // A switch is visible, so the hold-down is longer than a path's: 5 s, doubling up to 80 s.
     FlapDamper damper{5s, 60s};
   };
@@ -58,6 +60,8 @@ class InputSwitcher final : public InputCombiner {
   // The first healthy input other than the active one.
   std::optional<size_t> find_alternative() const;
   std::optional<Instant> find_keyframe_time(size_t input_index, Instant earliest_time) const;
+  // Appends the unlisted packets of an input from `earliest_time` on.
+  void list_packets(size_t input_index, Instant earliest_time, std::vector<UndecidedPacket>& packets);
   void fail_over();
   Instant approach_preferred_input(Instant now, Duration hold_limit, InputPackets& output);
   bool finish_picture(Instant now, Instant switch_time, Duration hold_limit, InputPackets& output);

@@ -16,6 +16,8 @@ constexpr Duration kMaxMergeTimeout = 500ms;
 constexpr Duration kStartTimeout = 50ms;
 // How long repeated packets are recognized. A leg that was silent for this long may return with another delay.
 constexpr Duration kHistoryTime = 2s;
+// A shorter wait is the jitter between the legs, and ends before the spool would have written the packet.
+constexpr Duration kMinListedWait = 5ms;
 constexpr int kOffsetSmoothing = 16;
 
 }  // namespace
@@ -33,6 +35,22 @@ void RtpMerger::add_packet(Instant now, size_t input_index, InputPacket packet) 
   leg.read_time = now;
   const size_t fingerprint = absl::HashOf(packet.rtp->source_id, packet.rtp->timestamp, packet.payload);
   leg.entries.push_back({now, fingerprint, std::move(packet)});
+  ++leg.unlisted_count;
+}
+
+// While both legs have entries, the next one only waits for its time, so the longer queue has all that waits.
+std::vector<UndecidedPacket> RtpMerger::list_undecided_packets(Instant now) {
+  std::vector<UndecidedPacket> packets;
+  Leg& leg = legs_[legs_[1].entries.size() > legs_[0].entries.size() ? 1 : 0];
+  if (!next_ || leg.entries.empty() || now < leg.entries.front().read_time + kMinListedWait) return packets;
+  const size_t count = std::min(leg.entries.size(), std::exchange(leg.unlisted_count, 0));
+  for (size_t index = leg.entries.size() - count; index < leg.entries.size(); ++index) {
+    const Entry& entry = leg.entries[index];
+    const Instant time = entry.packet.arrival_time - leg.offset.value_or(0s);
+    if (entry.packet.rtp->source_id == next_->source_id)
+      packets.push_back({&entry.packet, std::max(time, output_time_)});
+  }
+  return packets;
 }
 
 Instant RtpMerger::take_packets(Instant now, Duration delay, bool is_ending, InputPackets& output) {

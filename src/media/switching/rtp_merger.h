@@ -28,6 +28,7 @@ class RtpMerger final : public InputCombiner {
   std::optional<HeldPacket> reserve_held_packet(size_t index) override {
     return index < marker_.get_held_count() ? std::optional(marker_.get_held_packet(index)) : std::nullopt;
   }
+  std::vector<UndecidedPacket> list_undecided_packets(Instant now) override;
 
   // The process has not run for up to `duration`, so the packets that fill a hole may still be unread.
   void note_stall(Instant now, Duration duration) {
@@ -47,6 +48,7 @@ class RtpMerger final : public InputCombiner {
   };
   struct Leg {
     std::deque<Entry> entries;
+    size_t unlisted_count = 0;       // Of the last added packets, which list_undecided_packets has not passed.
     std::optional<Duration> offset;  // Its arrival times minus those of the output.
     Instant arrival_time = kLongAgo;
     Instant read_time = kLongAgo;

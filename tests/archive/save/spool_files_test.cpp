@@ -97,12 +97,17 @@ TEST(SpoolFiles, PacketsThatAReadOnlySpoolDroppedBeforeARestartAreReplayedAsAGap
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay.gaps[first_epoch].count_members(), 400), "gaps");
 }
 
-TEST(SpoolFiles, APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds) {
+// Returns the most packets that a power loss costs while the live path is 1.2 s late. Archive 1 is on the disk 7.
+int64_t measure_late_path_loss(uint64_t spool_disk_id) {
   constexpr uint64_t kLateCount = 1200ms / kRecordingPacketInterval;
   int64_t max_lost_count = 0;
   for (const Duration duration : {4000ms, 4200ms, 4400ms}) {
     TestCluster cluster;
     for (TestCluster::ArchiveHost& host : cluster.archives) host.has_live_path = false;
+    cluster.kill_archive(1, false);
+    cluster.archives[1].disk_ids = {7};
+    cluster.start_archive(1);
+    cluster.read_spool_disk_ids = [spool_disk_id] { return DiskIds{spool_disk_id}; };
     cluster.start_publisher();
     const uint64_t packet_count = duration / kRecordingPacketInterval;
     for (uint64_t index = 0; index < packet_count; ++index) {
@@ -121,7 +126,17 @@ TEST(SpoolFiles, APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds) {
     cluster.run_for(10s);
     max_lost_count = std::max(max_lost_count, static_cast<int64_t>(packet_count - cluster.count_stored_packets(0)));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_lost_count, 600ms / kRecordingPacketInterval), "max_lost_count");
+  return max_lost_count;
+}
+
+TEST(SpoolFiles, APowerLossWhileTheLivePathIsLateCostsAtMost600Milliseconds) {
+  EXPECT_LE(measure_late_path_loss(8), 600ms / kRecordingPacketInterval);
+}
+
+// An open bug: syncs of that disk would delay saving, see journal/bugs/late-path-syncs-slow-saving.md.
+TEST(SpoolFiles, APowerLossCostsAtMost600MillisecondsOnTheDiskOfAnArchive) {
+  const int64_t lost_count = measure_late_path_loss(7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_count, 600ms / kRecordingPacketInterval), "lost_count");
 }
 
 }  // namespace

@@ -34,6 +34,12 @@ class WriteAheadTest : public testing::Test {
     return replay_payloads(cluster_);
   }
 
+  bool has_log_files() {
+    cluster_.run_for(100ms);
+    return std::ranges::any_of(publisher_.spool->list_files().value(),
+                               [](const FileInfo& file) { return file.name.ends_with(".log"); });
+  }
+
   TestCluster cluster_;
   TestPublisher publisher_{cluster_, 100};
   uint64_t next_index_ = 0;
@@ -46,6 +52,77 @@ TEST_F(WriteAheadTest, TheNextPublisherSavesWhatAKilledOneHadWrittenAhead) {
   const PayloadRecord record = restart_and_replay();
   EXPECT_EQ(record.format_runs(), "0-300");
   EXPECT_TRUE(record.is_complete());
+}
+
+class UndecidedInputTest : public WriteAheadTest {
+ protected:
+  void add_undecided_packets(uint64_t encoder, SequenceRange indexes) {
+    for (uint64_t index = indexes.begin; index < indexes.end; ++index) {
+      publisher_.add_undecided({encoder, index});
+      publisher_.record_silence();
+      cluster_.run_for(kInterval);
+    }
+    cluster_.run_for(kInterval);
+  }
+  // The decision: the packets that have waited for `count` intervals air with their times.
+  void publish_waiting_packets(uint64_t count) {
+    for (; count > 0; --count) publisher_.publish({0, next_index_++}, static_cast<int64_t>(count + 1) * kInterval);
+    cluster_.run_for(kInterval);
+  }
+};
+
+TEST_F(UndecidedInputTest, TheNextPublisherSavesTheBackupThatWaitedForATimeout) {
+  publish_until(110);
+  add_undecided_packets(1, {50, 90});
+  const PayloadRecord record = restart_and_replay();
+  EXPECT_EQ(record.format_runs(), "0-109 1:50-89");
+  EXPECT_TRUE(record.is_complete()) << testing::PrintToString(record.result->problems);
+  EXPECT_FALSE(has_log_files());
+}
+
+TEST_F(UndecidedInputTest, OnlyThePacketsThatStillWaitAreSaved) {
+  publish_until(110);
+  add_undecided_packets(0, {110, 130});
+  publish_waiting_packets(20);
+  publish_until(140);
+  add_undecided_packets(0, {141, 170});
+  const PayloadRecord record = restart_and_replay();
+  EXPECT_EQ(record.format_runs(), "0-139 141-169");
+  EXPECT_EQ(record.result->saved_count, 169);
+  EXPECT_TRUE(record.is_complete()) << testing::PrintToString(record.result->problems);
+}
+
+TEST_F(UndecidedInputTest, AWaitThatEndsWithoutASwitchLeavesNothing) {
+  publish_until(110);
+  add_undecided_packets(1, {50, 80});
+  publish_until(120);
+  const PayloadRecord record = restart_and_replay();
+  EXPECT_EQ(record.format_runs(), "0-119");
+  EXPECT_EQ(record.result->saved_count, 120);
+  EXPECT_FALSE(has_log_files());
+}
+
+TEST_F(UndecidedInputTest, AnOrderlyExitLeavesNothing) {
+  publish_until(110);
+  add_undecided_packets(1, {50, 80});
+  publisher_.stop();
+  EXPECT_FALSE(has_log_files());
+}
+
+TEST_F(UndecidedInputTest, ThePacketsSurviveRepeatedKillsAndAreSavedOnce) {
+  publisher_.has_bulk_path = false;
+  publish_until(110);
+  add_undecided_packets(1, {50, 90});
+  for (Duration lifetime = 1ms; lifetime < 2s; lifetime = lifetime * 3 / 2) {
+    publisher_.kill();
+    publisher_.start();
+    cluster_.run_for(lifetime);
+  }
+  publisher_.has_bulk_path = true;
+  const PayloadRecord record = restart_and_replay();
+  EXPECT_EQ(record.format_runs(), "0-109 1:50-89");
+  EXPECT_EQ(record.result->saved_count, 150);
+  EXPECT_TRUE(record.is_complete()) << testing::PrintToString(record.result->problems);
 }
 
 TEST_F(WriteAheadTest, ARecoveredLeadLetsNoPacketBeReplayedBeforeItsSlot) {

@@ -67,6 +67,8 @@ class InputSwitcherTest : public testing::Test {
         reserved_payloads_.pop_front();
       }
       if (reserves_packets_) reserve_packets();
+      for (const auto& [packet, time] : switcher_.list_undecided_packets(now))
+        undecided_.push_back({packet->source.stream_id, time - kStartTime, time_, packet->is_keyframe});
       if (const std::optional<InputSwitch> change = switcher_.take_switch()) switches_.push_back(*change);
     }
   }
@@ -105,6 +107,7 @@ class InputSwitcherTest : public testing::Test {
   std::array<InputHealth, 2> healths_;
   InputSwitcher switcher_{healths_, ReturnMode::kAuto};
   std::vector<AiredPacket> aired_;
+  std::vector<AiredPacket> undecided_;
   std::vector<InputSwitch> switches_;
   bool has_frequent_tables_ = false;
   bool has_long_pictures_ = false;  // Of two datagrams each.
@@ -216,18 +219,38 @@ TEST_F(InputSwitcherTest, AirsEveryReservedPacketThroughFailuresAndCommands) {
   EXPECT_GT(reservation_count_, aired_.size() / 2);
 }
 
-// An open bug: SIGKILL loses the packets that wait for a switch, because none of them is reserved.
-TEST_F(InputSwitcherTest, ReservesThePacketsThatWaitForASwitch) {
+TEST_F(InputSwitcherTest, ListsThePacketsThatWaitForAFailover) {
   reserves_packets_ = true;
   backup_phase_ = 200ms;
   run_until(3100ms);
   faults_[0] = Fault::kSilence;
   run_until(3400ms);
-  const size_t kept_count = aired_.size() + reserved_payloads_.size();
+  const size_t kept_count = aired_.size() + reserved_payloads_.size() + undecided_.size();
+  ASSERT_FALSE(undecided_.empty());
+  EXPECT_TRUE(undecided_.front().is_keyframe);
+  EXPECT_EQ(undecided_.front().arrival_time, 3200ms);
   run_until(5s);
   const auto received_count = static_cast<size_t>(
       std::ranges::count_if(aired_, [](const AiredPacket& packet) { return packet.arrival_time < 3400ms; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(kept_count, received_count), "kept_count");
+  EXPECT_EQ(kept_count, received_count);
+}
+
+TEST_F(InputSwitcherTest, ListsThePacketsThatWaitForTheKeyframeFlagsOfTheSelectedInput) {
+  has_frequent_tables_ = reserves_packets_ = true;
+  run_until(3100ms);
+  EXPECT_TRUE(undecided_.empty());
+  switcher_.select_input(1);
+  while (switches_.empty()) {
+    const Duration last_frame_time = time_ / kFrameInterval * kFrameInterval;
+    run_until(time_ + 1ms);
+    const size_t stored_count = aired_.size() + reserved_payloads_.size();
+    const auto waiting_count = std::ranges::count_if(undecided_, [&](const AiredPacket& packet) {
+      return packet.arrival_time >= static_cast<int64_t>(stored_count) * kFrameInterval;
+    });
+    if (!switches_.empty()) break;
+    ASSERT_EQ(static_cast<int64_t>(stored_count) + waiting_count, last_frame_time / kFrameInterval + 1);
+  }
+  EXPECT_FALSE(undecided_.empty());
 }
 
 TEST_F(InputSwitcherTest, PassesOnStuffingThatEndsBeforeTheTimeout) {

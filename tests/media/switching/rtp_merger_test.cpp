@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <numeric>
 
 #include "core/base/random.h"
 #include "core/base/rtp_sequence.h"
@@ -80,6 +81,30 @@ class RtpMergerTest : public testing::TestWithParam<int> {
   RtpMerger merger_;
   InputPackets output_;
 };
+
+TEST(RtpMerger, ListsEachPacketThatWaitsForTheLaterLegOnce) {
+  constexpr int kSkew = 400;
+  RtpMerger merger;
+  InputPackets output;
+  std::vector<int> listed;
+  for (int time = 0; time < 2300; ++time) {
+    const Instant now = kStartTime + time * 1ms;
+    for (const auto& [leg, index] : {std::pair(0U, time), std::pair(1U, time - kSkew)}) {
+      if (index < 0 || (leg == 0 && index == 2000)) continue;
+      InputPacket packet{now, Buffer(8)};
+      packet.rtp = {7, static_cast<uint16_t>(index), static_cast<uint32_t>(index)};
+      merger.add_packet(now, leg, std::move(packet));
+    }
+    merger.take_packets(now, kDelay, false, output);
+    for (const auto& [packet, output_time] : merger.list_undecided_packets(now)) {
+      listed.push_back(packet->rtp.value().sequence);
+      EXPECT_EQ(output_time, kStartTime + listed.back() * 1ms);
+    }
+  }
+  std::vector<int> expected(299);
+  std::iota(expected.begin(), expected.end(), 2001);
+  EXPECT_EQ(listed, expected);
+}
 
 TEST_P(RtpMergerTest, FillsEachLegsLossesFromTheOther) {
   is_lost_ = [](bool is_early, int index) { return draw_loss(is_early, index, 0.1); };
