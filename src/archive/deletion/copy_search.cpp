@@ -73,6 +73,8 @@ void CopySearch::start_scan() {
   }
   for (ReplayPart& part : parts_) part.selected = part.packets.get_bounds();
   packets_.assign(parts_.size(), {});
+  last_output_.reset();
+  erased_times_.clear();
   slice_.emplace(selection_, parts_);
   const auto on_gap = [this](const ReplayPart& part, SequenceRange range) {
     if (fetcher_.is_deleted(part.stream, range.begin)) return;
@@ -101,6 +103,20 @@ void CopySearch::add_step(const Step& step) {
                             has_aired_before_takeover(parts_[step.part_index], packet.timestamp);
   packet.is_erased = erased_[stream.epoch].contains(step.record.sequence) || packet.is_withheld_tail ||
                      (is_in_slice && !plan_.resumed_order && !has_own_time);
+  if (step.kind == Step::Kind::kPacket) add_output_packet(step.time, packet.is_erased);
+  if (step.kind == Step::Kind::kAlternate && !has_own_time && !plan_.resumed_order &&
+      (step.reason == AlternateReason::kOtherStream || step.reason == AlternateReason::kPending))
+    packet.fill_time = step.time;
+}
+
+// A break reaches to the packets that stay, unless the feed pauses there anyway.
+void CopySearch::add_output_packet(WallTime time, bool is_erased) {
+  const auto previous = std::exchange(last_output_, std::pair(time, is_erased));
+  if (is_erased) erased_times_.add(AirTime::make_range(time, time));
+  if (!previous || (!is_erased && !previous->second)) return;
+  if ((is_erased && previous->second) || time - previous->first <= kMaxSeamlessPause)
+    erased_times_.add(
+        intersect_ranges({AirTime::to_position(previous->first) + 1, AirTime::to_position(time)}, kAllSequences));
 }
 
 // An epoch's rate near the time can exceed its mean rate.
@@ -121,7 +137,7 @@ bool CopySearch::has_covered_span() const {
 }
 
 // An erased packet takes its copies with it. So does one that a replaced publisher stamped before the takeover,
-// although the chain has the successor's copy.
+// although the chain has the successor's copy. Another encoder's packets would replace the erased ones.
 void CopySearch::mark_copies() {
   const auto find_original = [&](const ScannedPacket& packet) -> ScannedPacket* {
     if (!packet.original) return nullptr;
@@ -138,6 +154,7 @@ void CopySearch::mark_copies() {
     for (auto& [sequence, packet] : part_packets) {
       const ScannedPacket* const original = find_original(packet);
       packet.is_erased |= original != nullptr && original->is_erased;
+      packet.is_erased |= packet.fill_time && erased_times_.contains(AirTime::to_position(*packet.fill_time));
     }
   }
 }

@@ -47,12 +47,15 @@ class CopySearch {
     bool is_erased = false;
     bool is_aired_fill = false;     // Lying between erased packets is no reason to erase it.
     bool is_withheld_tail = false;  // It is erased by its timestamp, although the plan leaves it open.
+    // On the common axis. Set for an alternate that a replay would insert into a break at that time.
+    std::optional<WallTime> fill_time;
   };
 
   void start_scan();
   RangeSet find_candidates(const MergedEpoch& epoch) const;
   void add_step(const ReplayAssembler::Step& step);
   bool has_covered_span() const;
+  void add_output_packet(WallTime time, bool is_erased);
   void mark_copies();
   // Erases the packets that meet `predicate`, and those between two of them.
   void add_ranges(size_t part_index, const std::function<bool(const ScannedPacket&)>& predicate);
@@ -62,12 +65,14 @@ class CopySearch {
   const ChainSelection selection_;
   const DeletionPlan& plan_;
   std::map<EpochId, RangeSet> erased_;
-  std::deque<Border> borders_;  // The next five fields belong to the first.
+  std::deque<Border> borders_;  // The next seven fields belong to the first.
   std::map<EpochId, SequenceRange> context_;
   ReplayParts parts_;
   std::optional<OutputSlice> slice_;
   std::optional<AssemblyScan> scan_;
   std::vector<absl::btree_map<Sequence, ScannedPacket>> packets_;  // By part index.
+  std::optional<std::pair<WallTime, bool>> last_output_;           // Its time, and whether it is erased.
+  RangeSet erased_times_;                                          // The breaks that the deletion makes, as in AirTime.
   std::vector<Copies> copies_;
   std::optional<Result<std::vector<Copies>>> result_;
 };

@@ -89,7 +89,10 @@ void add_context(const ChainSelection& selection, WallTime time, TimeBoundary Me
   for (const SideRange& side : selection.get_chain().side_ranges) {
     const MergedEpoch& epoch = selection.get_epoch(side.epoch);
     const Duration lag = get_max_lag(side);
-    if (!epoch.held.get_intersection({intersect_ranges(side.packets, find_near(epoch, lag))}).is_empty())
+    // The packets that a spool still has can arrive during the replay.
+    RangeSet expected = epoch.get_unstored_tail();
+    expected.add(epoch.held);
+    if (!expected.get_intersection({intersect_ranges(side.packets, find_near(epoch, lag))}).is_empty())
       max_lag = std::max(max_lag, std::optional(lag));
   }
   if (!max_lag) return;

@@ -38,6 +38,21 @@ bool is_pause(SequenceRange times) {
   return AirTime::to_time(times.end) - AirTime::to_time(times.begin) > kMaxSeamlessPause;
 }
 
+// Until a takeover, the replaced publisher's timestamps select a later copy's packets. True if those that `replaced`
+// may still have in its spool would extend the selection.
+bool may_extend_end(const ChainSelection& selection, EpochId replaced) {
+  const Selection& times = selection.get_selection();
+  const std::vector<ChainSegment>& segments = selection.get_chain().segments;
+  const auto parent = std::ranges::find(segments, replaced, &ChainSegment::epoch);
+  if (!times.to || segments.end() - parent < 2) return false;
+  const ChainSegment& child = *(parent + 1);
+  const std::optional<EpochLink>& link = selection.get_timeline().get_link(child.epoch);
+  if (!child.takeover_time || !link || (!times.from && *times.to >= *child.takeover_time)) return false;
+  const WallTime begin = std::max({get_unknown_start(selection.get_epoch(replaced)), times.from.value_or(WallTime{}),
+                                   *times.to - link->clock_offset});
+  return std::min(*times.to, *child.takeover_time) - begin > kMaxSeamlessPause;
+}
+
 }  // namespace
 
 ReplayReporter::ReplayReporter(const ChainSelection& selection, const Listing& listing, WallTime current_time,
@@ -329,7 +344,8 @@ void ReplayReporter::add_open_epoch(EpochId id, Sequence end, WallTime unknown_s
   if (!selection_.to || unknown_start < *selection_.to) result_.open_epochs.push_back(id);
   const RangeSet pauses = pauses_.get_intersection(
       {intersect_ranges(selected_times_, {AirTime::to_position(pause_start), kEndOfSequences})});
-  if (names_packets(selection_) || std::ranges::none_of(pauses.get_ranges(), is_pause)) return;
+  if (names_packets(selection_)) return;
+  if (std::ranges::none_of(pauses.get_ranges(), is_pause) && !may_extend_end(chain_selection_, id)) return;
   const auto number = static_cast<uint64_t>(id);
   result_.problems.push_back(
       is_connected

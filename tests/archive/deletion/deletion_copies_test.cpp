@@ -331,6 +331,29 @@ TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
       "0-999 2000-3999");
 }
 
+// A replay would fill the deleted time with that recording.
+TEST(DeletionOfAnotherStream, ErasesTheSameTimeOfAStandbyWhoseClockDiffers) {
+  for (const Duration clock_error : {-3s, 3s}) {
+    TestCluster cluster(2);
+    TestPublisher main(cluster, 110);
+    TestPublisher standby(cluster, 111, clock_error);
+    standby.is_accepted = standby.has_live_path = false;
+    for (TestPublisher* publisher : {&main, &standby}) publisher->start();
+    standby.get_record().role = EpochRole::kStandby;
+    cluster.run_for(1s);
+    const WallTime start_time = main.get_time() - kPacketInterval / 2;
+    for (uint64_t index = 0; index < 1500; ++index) {
+      main.publish({0, index});
+      if (index >= 100 && index < 1400) standby.publish({1, index});
+      cluster.run_for(kPacketInterval);
+    }
+    for (TestPublisher* publisher : {&main, &standby}) publisher->stop();
+    ASSERT_FALSE(
+        cluster.delete_packets({kFeed, start_time + 600 * kPacketInterval, start_time + 800 * kPacketInterval}).error);
+    EXPECT_EQ(replay_payloads(cluster).format_runs(), "0-599 800-1499");
+  }
+}
+
 TEST_P(DeletionOfCopies, ARetentionThatEndsWithinBothRecordingsIsNoGap) {
   save_backlog();
   standby_.stop();

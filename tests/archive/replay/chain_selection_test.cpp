@@ -66,6 +66,62 @@ TEST_F(SelectionEnds, TheKeyframeMayLieInABacklogThatIsBeingSaved) {
   EXPECT_TRUE(replay.is_complete());
 }
 
+// The standby's copy is 6 s later. Archives know its epoch when the replay starts, and fetch its packets afterwards.
+TEST_F(SelectionEnds, AClipHasNoEarlierPayloadsOfAStandbyThatBeginsToSave) {
+  constexpr uint64_t kLagCount = 600;
+  TestPublisher standby(cluster_, 111);
+  standby.is_accepted = standby.has_live_path = standby.has_bulk_path = false;
+  standby.start();
+  standby.get_record().role = EpochRole::kStandby;
+  standby.get_record().is_same_stream = true;
+  publish(kLagCount);
+  for (uint64_t index = 0; index < 1200; ++index) {
+    standby.publish({0, index});
+    index < 400 ? publish(1) : cluster_.run_for(kPacketInterval);
+  }
+  standby.spool->conditions.read_failure_fraction = 1;
+  standby.has_bulk_path = true;
+  cluster_.run_for(5s);
+  const Selection clip{kFeed, times_[900], times_[999] + 1s};
+  PayloadRecord early;
+  const auto has_finished = [&] {
+    if (!early.listing.epochs.empty()) standby.spool->conditions.read_failure_fraction = 0;
+    return early.result.has_value();
+  };
+  cluster_.run_replay(early, has_finished, {clip}, {{}, {}, {"*"}}, 0s);
+  EXPECT_EQ(early.format_runs(), "900-1098");
+  standby.stop();
+  EXPECT_EQ(replay_payloads(cluster_, clip).format_runs(), "900-1098");
+}
+
+// The main publisher is cut off after payload 299, of which 249 has aired. The standby's copy is 6 s later.
+TEST_F(SelectionEnds, AClipThatEndsBeforeTheTakeoverOfALaterCopyNeedsTheReplacedPublisher) {
+  constexpr Duration kLag = 6s;
+  TestPublisher standby(cluster_, 111);
+  standby.start();
+  publish(300);
+  cluster_.run_for(300ms);
+  EpochCut cut = main_.make_cut(standby, true, 50, kLag);
+  set_connected(false);
+  publish(520);
+  cut.takeover_time = standby.get_time();
+  standby.start_epoch(cut);
+  for (uint64_t index = 250; index < 1000; ++index) {
+    standby.publish({0, index});
+    cluster_.run_for(kPacketInterval);
+  }
+  standby.stop();
+  const Selection clip{kFeed, times_[200], times_[600]};
+  EXPECT_FALSE(replay_payloads(cluster_, clip).is_complete());
+  EXPECT_TRUE(replay_payloads(cluster_, {kFeed, times_[200], times_[280]}).is_complete());
+  EXPECT_TRUE(replay_payloads(cluster_, {kFeed, times_[200], times_[300] + 2 * kLag}).is_complete());
+  main_.has_bulk_path = true;
+  main_.stop();
+  const PayloadRecord replay = replay_payloads(cluster_, clip);
+  EXPECT_EQ(replay.format_runs(), "200-599");
+  EXPECT_TRUE(replay.is_complete());
+}
+
 TEST_F(SelectionEnds, AKeyframeBeforeTheGrantMakesTheReplayIncomplete) {
   publish(300);
   main_.stop();
