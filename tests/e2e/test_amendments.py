@@ -153,8 +153,8 @@ def test_a_subscription_and_a_replay_get_only_their_windows(network, live_feed):
     assert network.processes["follower"].wait(timeout=30) == 3
     assert read_events(follower.events_path, "gap") == []
     [followed_path] = network.directory.glob("follower.bin*")
-    last_number = int(followed_path.read_bytes()[-PACKET_BYTES:])
-    assert windows[0][1] - 0.5 < live_feed.send_times[last_number] < windows[0][1]
+    followed_numbers = [int(packet) for packet in split_bytes(followed_path.read_bytes(), PACKET_BYTES)]
+    assert len(read_events(follower.events_path, "discontinuity")) == 1
     assert list_verdicts(holder)[-4:] == ["accepted", "grant_not_started", "accepted", "forbidden"]
     times = [live_feed.send_times[number] for number in holder.read_numbers()]
     counts = [sum(begin - 0.1 <= sent_time < end for sent_time in times) for begin, end in windows]
@@ -171,6 +171,9 @@ def test_a_subscription_and_a_replay_get_only_their_windows(network, live_feed):
     counts = [sum(begin - 0.1 <= sent_time < end for sent_time in replayed_times) for begin, end in windows]
     assert min(counts) > 0 and sum(counts) == len(replayed_times)
     assert len(read_events(whole.events_path, "discontinuity")) == 1
+    assert followed_numbers == whole.read_numbers()
+    for _, end in windows:
+        assert end - 0.5 < max(sent_time for sent_time in replayed_times if sent_time < end)
     listing_path = network.directory / "listing.jsonl"
     run_feedrelay("replay", *options, "--list", "--events", listing_path)
     rows = read_events(listing_path, "recording")

@@ -42,6 +42,8 @@ class ReplayFetcher {
   Instant send_requests(Instant now);
 
   // The survey's callbacks.
+  // Ends all reads. The replies to their requests are ignored.
+  void discard_readers() { readers_.clear(); }
   void process_reply(Instant now, size_t archive_index, Bytes message);
   void cancel_requests(Instant now, size_t archive_index);
 

@@ -36,11 +36,18 @@ std::optional<WallTime> find_rights_end(const ListReplies& replies, const Select
   return selection.to && selection.to <= end ? std::nullopt : end;
 }
 
+void add_problems(const std::vector<std::string>& problems, ReplayResult& result) {
+  for (const std::string& problem : problems) {
+    if (std::ranges::count(result.problems, problem) == 0) result.problems.push_back(problem);
+  }
+}
+
 }  // namespace
 
 ReplayFollower::ReplayFollower(const Environment& environment, ReplayOptions options, FollowOptions follow_options,
                                FollowListener& listener)
     : selection_(std::move(options.selection)),
+      identity_(environment.credentials),
       timeout_(options.timeout),
       listener_(listener),
       survey_(environment, remove_end_time(selection_), options.archives, options.timeout, SurveyPurpose::kReplay,
@@ -57,20 +64,26 @@ Instant ReplayFollower::poll(Instant now) {
   if (is_finished_) return kNever;
   survey_.process_messages(now);
   if (survey_.get_refusal()) finish(now, ReplayOutcome::kRefused, *survey_.get_refusal());
-  if (!is_finished_ && survey_.get_listing() && !clock_offset_) start(now);
   Instant deadline = kNever;
+  if (!is_finished_ && previous_period_end_) deadline = await_next_period(now);
+  if (!is_finished_ && !previous_period_end_ && survey_.get_listing() && !has_period_started_) start(now);
   if (!is_finished_ && start_selection_) deadline = resolve_start(now);
-  if (!is_finished_ && clock_offset_ && !start_selection_) {
+  if (!is_finished_ && has_period_started_ && !start_selection_) {
     if (has_requested_end_) resolve_end(now);
     update_chain(now);
+    is_period_ending_ |= rights_end_ && now >= get_due_time(*rights_end_);
     deadline = fetch_packets(now);
     const bool is_queue_full = queued_count_ >= kMaxQueuedCount;
     deadline = std::min(deadline, deliver_packets(now));
     if (is_queue_full && queued_count_ < kMaxQueuedCount) deadline = now;
-    if (rights_end_ && now >= get_due_time(*rights_end_))
-      finish(now, ReplayOutcome::kRefused, "the window of the grant has ended");
-    if (selection_.to && !chunk_ && queue_.empty() && has_archive_ && now >= get_due_time(*selection_.to) &&
-        !is_finished_ && resolve_end(now) && !has_selected_segment(awaited_epoch_, 0))
+    if (is_period_ending_) {
+      if (!is_finished_ && resolve_end(now) && has_passed_period()) {
+        end_period();
+        deadline = now;
+      }
+    } else if (selection_.to && !rights_end_ && !chunk_ && queue_.empty() && has_archive_ &&
+               now >= get_due_time(*selection_.to) && !is_finished_ && resolve_end(now) &&
+               !has_selected_segment(awaited_epoch_, 0))
       finish_at_end_time(now);
     if (!is_finished_) deadline = std::min(deadline, fetcher_.send_requests(now));
   }
@@ -79,9 +92,11 @@ Instant ReplayFollower::poll(Instant now) {
 
 void ReplayFollower::start(Instant now) {
   const Listing& listing = *survey_.get_listing();
-  listener_.on_listing(now, listing);
-  result_.problems = listing.problems;
+  if (clock_offset_ && survey_.get_replies().empty()) return survey_.restart(now, remove_end_time(selection_));
+  if (!clock_offset_) listener_.on_listing(now, listing);
+  add_problems(listing.problems, result_);
   if (survey_.get_replies().empty()) return finish(now);
+  has_period_started_ = true;
   if (listing.starts_before_grant)
     result_.problems.emplace_back("the selection starts before the rights of the grant, and that part is left out");
   for (const auto& [name, reply] : survey_.get_replies()) distance_ = std::max(distance_, reply.embargo + kFetchTime);
@@ -126,14 +141,12 @@ Instant ReplayFollower::resolve_start(Instant now) {
 bool ReplayFollower::resolve_end(Instant now) {
   Selection times = selection_;
   times.starts_at_keyframe = false;
+  if (rights_end_) times.to = rights_end_;
   if (!std::exchange(has_requested_end_, true)) survey_.restart(now, times);
   if (has_end_ || !survey_.get_listing()) return has_end_;
   const Listing& listing = *survey_.get_listing();
-  for (const std::vector<std::string>* problems : {&listing.problems, &listing.doubts}) {
-    for (const std::string& problem : *problems) {
-      if (std::ranges::count(result_.problems, problem) == 0) result_.problems.push_back(problem);
-    }
-  }
+  add_problems(listing.problems, result_);
+  add_problems(listing.doubts, result_);
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   const ChainSelection selection(times, listing, extract_feed(epochs, selection_.feed));
   for (const auto& [id, range] : selection.list_ranges()) {
@@ -150,7 +163,7 @@ void ReplayFollower::update_chain(Instant now) {
     listener_.on_reachability_changed(has_archive);
   if (std::exchange(reply_count_, survey_.get_replies().size()) != survey_.get_replies().size())
     reply_count_time_ = now;
-  rights_end_ = find_rights_end(survey_.get_replies(), selection_);
+  if (!is_period_ending_) rights_end_ = find_rights_end(survey_.get_replies(), selection_);
   MergedEpochs epochs = merge_replies(survey_.get_replies());
   std::erase_if(epochs, [&](const auto& entry) { return entry.first.feed != selection_.feed; });
   if (epochs.empty()) return;
@@ -271,7 +284,11 @@ Instant ReplayFollower::deliver_packets(Instant now) {
       const auto is_granted = [&](const Entry& later) {
         return later.run && (*later.run->begin()).timestamp < rights_end_;
       };
-      if (rights_end_ && std::ranges::none_of(queue_, is_granted)) return kNever;
+      if (rights_end_ && std::ranges::none_of(queue_, is_granted)) {
+        if (!is_period_ending_ || !resolve_end(now)) return kNever;
+        report_gap(now, entry.epoch, intersect_ranges(entry.range, {0, states_.at(entry.epoch).certain_end}));
+        continue;
+      }
       const bool is_near_end = may_gap_follow_end(now);
       if (is_near_end && !resolve_end(now)) return kNever;
       report_gap(now, entry.epoch,
@@ -299,6 +316,8 @@ Instant ReplayFollower::deliver_packet(Instant now, EpochId epoch, const PacketR
     state.first_sequence = record.sequence + 1;
     return now;
   }
+  // The next period fetches it again.
+  if (rights_end_ && record.timestamp >= *rights_end_) return is_period_ending_ ? now : get_due_time(*rights_end_);
   if (selection_.to && record.timestamp >= *selection_.to) {
     if (!resolve_end(now)) return kNever;
     if (record.sequence >= state.certain_end && has_selected_segment(epoch, 1)) {
@@ -413,6 +432,57 @@ bool ReplayFollower::has_selected_segment(std::optional<EpochId> first_epoch, pt
          std::any_of(first + skipped_count, segments.end(), [&](const ChainSegment& segment) {
            return states_.at(segment.epoch).certain_end > segment.packets.begin;
          });
+}
+
+// True once the last stored packet before `rights_end_` is delivered, or named in an event.
+bool ReplayFollower::has_passed_period() const {
+  for (auto segment = chain_.segments.rbegin(); segment != chain_.segments.rend(); ++segment) {
+    const EpochState& state = states_.at(segment->epoch);
+    const Sequence stored_end = epochs_.at({selection_.feed, segment->epoch}).knowledge.known.get_bounds().end;
+    const Sequence end = std::min({state.certain_end, segment->packets.end, stored_end});
+    if (!state.accounted.is_empty()) return state.accounted.get_bounds().end >= end;
+    if (end > std::max(state.first_sequence, segment->packets.begin)) return false;
+  }
+  return true;
+}
+
+// A listing covers one period, so the next one starts like another replay, at the same distance.
+void ReplayFollower::end_period() {
+  report_alternates();
+  previous_period_end_ = std::exchange(rights_end_, std::nullopt);
+  has_omitted_packet_ = result_.packet_count > 0;
+  has_period_started_ = is_period_ending_ = has_requested_end_ = has_end_ = false;
+  fetcher_.discard_readers();
+  for (std::optional<EpochId>* epoch : {&fetched_epoch_, &awaited_epoch_, &first_delivered_epoch_, &delivered_epoch_})
+    epoch->reset();
+  cursor_.reset();
+  queue_.clear();
+  queued_count_ = 0;
+  chunk_.reset();
+  states_.clear();
+  chain_ = {};
+  timeline_.reset();
+  epochs_.clear();
+  reply_version_.reset();
+}
+
+// Returns when to call it again. The archives can locate the next start once they have recorded it.
+Instant ReplayFollower::await_next_period(Instant now) {
+  const WallTime end = previous_period_end_.value();
+  const std::optional<Period> next = find_period(identity_.get(), selection_.feed, FeedUse::kReplay, end);
+  if (!next || (selection_.to && *selection_.to <= next->start)) {
+    finish(now, ReplayOutcome::kRefused, "the window of the grant has ended");
+    return kNever;
+  }
+  const WallTime start = std::max(next->start, end);
+  if (const Instant start_time = get_due_time(start) - kFetchTime; now < start_time) return start_time;
+  if (start > end)
+    add_problems({"the selection includes a time between two windows of the grant, which is left out"}, result_);
+  previous_period_end_.reset();
+  selection_.from = start;
+  selection_.starts_at_keyframe = false;
+  survey_.restart(now, remove_end_time(selection_));
+  return kNever;
 }
 
 // The feed has no packet from Selection::to on.

@@ -7,6 +7,7 @@
 #include "archive/replay/keyframe_search.h"
 #include "archive/replay/replay.h"
 #include "archive/replay/replay_fetcher.h"
+#include "core/security/rights.h"
 
 namespace feedrelay {
 
@@ -25,7 +26,8 @@ class FollowListener : public ReplayListener {
   virtual void on_reachability_changed(bool /*has_archive*/) {}
 };
 
-// It finishes by itself only at Selection::to, at a refusal, or if no archive answers at its start.
+// It finishes by itself only at Selection::to, after the last period of the grant, at a refusal, or if no archive
+// answers at its start.
 class ReplayFollower final : public Node {
  public:
   // The selection names no epoch and no sequence number.
@@ -78,12 +80,17 @@ class ReplayFollower final : public Node {
   Instant get_due_time(WallTime time) const;
   // Searches the segments from that of `first_epoch` on, without the first `skipped_count`.
   bool has_selected_segment(std::optional<EpochId> first_epoch, ptrdiff_t skipped_count) const;
+  bool has_passed_period() const;
+  void end_period();
+  Instant await_next_period(Instant now);
   void finish_at_end_time(Instant now);
   void finish(Instant now, ReplayOutcome outcome = ReplayOutcome::kIncomplete, const std::string& problem = {});
 
-  const Selection selection_;
+  Selection selection_;  // From the followed period on.
+  AmendedIdentity identity_;
   const Duration timeout_;
   std::optional<WallTime> rights_end_;  // Of the followed window, once it has passed, if that is before Selection::to.
+  std::optional<WallTime> previous_period_end_;  // Set between two periods.
   FollowListener& listener_;
   RecordingSurvey survey_;
   ReplayFetcher fetcher_;
@@ -110,8 +117,10 @@ class ReplayFollower final : public Node {
   WallTime delivered_timestamp_;
   ReplayResult result_;
   Instant chunk_search_time_ = kNever;  // When find_next_chunk may have a result.
+  bool has_period_started_ = false;
+  bool is_period_ending_ = false;  // `rights_end_` is due, and final.
   bool has_requested_end_ = false;
-  bool has_end_ = false;             // Selection::to is resolved.
+  bool has_end_ = false;             // Selection::to, or else `rights_end_`, is resolved.
   bool has_omitted_packet_ = false;  // Since the last delivered one, because of its timestamp.
   bool has_distance_ = false;
   bool was_on_time_ = false;
