@@ -10,4 +10,4 @@
 
 **Test.** `DeletionOfAnotherStream.ErasesTheSameTimeOfAStandbyWhoseClockDiffers`.
 
-**Limit.** A recording that arrives after the command is still selected by its own timestamps.
+**Limit.** A recording that arrives after the command is still selected by its own timestamps. `ErasesTheSameTimeOfALateSpoolWhoseClockDiffers` is expected to fail.

@@ -1,4 +1,6 @@
 // A deletion by time also erases the copies that another publisher has stamped differently.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_deletion.h"
 #include "tests/archive/test_publisher.h"
 
@@ -331,27 +333,49 @@ TEST(DeletionOfDistantCopies, ErasesThemAtAnyPacketRate) {
       "0-999 2000-3999");
 }
 
+// Deletes the payloads 600 to 799 beside the recording of a standby with another encoder, and returns the replay's
+// runs.
+std::string delete_beside_other_stream(Duration clock_error, bool is_saved_late) {
+  TestCluster cluster(2);
+  TestPublisher main(cluster, 110);
+  TestPublisher standby(cluster, 111, clock_error);
+  standby.is_accepted = standby.has_live_path = false;
+  standby.has_bulk_path = !is_saved_late;
+  for (TestPublisher* publisher : {&main, &standby}) publisher->start();
+  standby.get_record().role = EpochRole::kStandby;
+  cluster.run_for(1s);
+  const WallTime start_time = main.get_time() - kPacketInterval / 2;
+  for (uint64_t index = 0; index < 1500; ++index) {
+    main.publish({0, index});
+    if (index >= 100 && index < 1400) standby.publish({1, index});
+    cluster.run_for(kPacketInterval);
+  }
+  main.stop();
+  if (!is_saved_late) standby.stop();
+  EXPECT_FALSE(
+      cluster.delete_packets({kFeed, start_time + 600 * kPacketInterval, start_time + 800 * kPacketInterval}).error);
+  if (is_saved_late) {
+    standby.has_bulk_path = true;
+    standby.stop();
+    EXPECT_TRUE(resume_deletions(cluster).open_problems.empty());
+  }
+  return replay_payloads(cluster).format_runs();
+}
+
 // A replay would fill the deleted time with that recording.
 TEST(DeletionOfAnotherStream, ErasesTheSameTimeOfAStandbyWhoseClockDiffers) {
-  for (const Duration clock_error : {-3s, 3s}) {
-    TestCluster cluster(2);
-    TestPublisher main(cluster, 110);
-    TestPublisher standby(cluster, 111, clock_error);
-    standby.is_accepted = standby.has_live_path = false;
-    for (TestPublisher* publisher : {&main, &standby}) publisher->start();
-    standby.get_record().role = EpochRole::kStandby;
-    cluster.run_for(1s);
-    const WallTime start_time = main.get_time() - kPacketInterval / 2;
-    for (uint64_t index = 0; index < 1500; ++index) {
-      main.publish({0, index});
-      if (index >= 100 && index < 1400) standby.publish({1, index});
-      cluster.run_for(kPacketInterval);
-    }
-    for (TestPublisher* publisher : {&main, &standby}) publisher->stop();
-    ASSERT_FALSE(
-        cluster.delete_packets({kFeed, start_time + 600 * kPacketInterval, start_time + 800 * kPacketInterval}).error);
-    EXPECT_EQ(replay_payloads(cluster).format_runs(), "0-599 800-1499");
-  }
+  for (const Duration clock_error : {-3s, 3s})
+    EXPECT_EQ(delete_beside_other_stream(clock_error, false), "0-599 800-1499");
+}
+
+TEST(DeletionOfAnotherStream, ErasesTheSameTimeOfALateSpool) {
+  EXPECT_EQ(delete_beside_other_stream(0s, true), "0-599 800-1499");
+}
+
+// An open bug: journal/bugs/deletion-leaves-backup-encoder.md.
+TEST(DeletionOfAnotherStream, ErasesTheSameTimeOfALateSpoolWhoseClockDiffers) {
+  const std::string runs = delete_beside_other_stream(3s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-599 800-1499"), "runs");
 }
 
 TEST_P(DeletionOfCopies, ARetentionThatEndsWithinBothRecordingsIsNoGap) {

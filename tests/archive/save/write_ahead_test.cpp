@@ -1,4 +1,6 @@
 // Input that is in the spool before it is published.
+#include <gtest/gtest-spi.h>
+
 #include "tests/archive/test_publisher.h"
 
 namespace feedrelay {
@@ -100,6 +102,15 @@ TEST_F(UndecidedInputTest, AWaitThatEndsWithoutASwitchLeavesNothing) {
   EXPECT_EQ(record.format_runs(), "0-119");
   EXPECT_EQ(record.result->saved_count, 120);
   EXPECT_FALSE(has_log_files());
+}
+
+// An open bug: a later correction of the clock would not reach these packets.
+TEST_F(UndecidedInputTest, ThePacketsAreSavedIfNoNodeHasConfirmedTheClock) {
+  publish_until(110);
+  publisher_.get_publication().are_timestamps_final = false;
+  add_undecided_packets(1, {50, 90});
+  const std::string runs = restart_and_replay().format_runs();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(runs, "0-109 1:50-89"), "runs");
 }
 
 TEST_F(UndecidedInputTest, AnOrderlyExitLeavesNothing) {

@@ -94,6 +94,26 @@ TEST(CatchUp, CopiesOnDrainingArchivesCountOnlyIfTooFewOthersRemain) {
   EXPECT_TRUE(cluster.wait_until_saved());
 }
 
+// An open bug: journal/bugs/restored-archives-stay-healthy.md.
+TEST(CatchUp, ArchivesThatAreAllRestoredCountTheSavedPacketsThatTheyLack) {
+  TestCluster cluster(2);
+  cluster.start_publisher();
+  cluster.publish_for(2s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  const std::array backups{*cluster.archives[0].file_system, *cluster.archives[1].file_system};
+  cluster.publish_for(2s);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  for (const size_t index : {0U, 1U}) cluster.kill_archive(index);
+  for (const size_t index : {0U, 1U}) {
+    *cluster.archives[index].file_system = backups[index];
+    cluster.start_archive(index);
+  }
+  cluster.publish_for(12s);
+  ASSERT_EQ(cluster.replay().gaps[cluster.epoch].count_members(), 400U);
+  const uint64_t missing_count = cluster.get_status(0).feeds.at(0).missing_packets;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 400U), "missing_count");
+}
+
 // An open bug: draining archives may be removed at any time, so their copies alone do not count.
 TEST(CatchUp, DrainingArchivesSaveWhileAllOthersAreDown) {
   TestCluster cluster(4);
