@@ -114,7 +114,7 @@ If its packets run out, it stops requesting, and reports `suspended` with the re
 
 Gateways and ingests shed whole feeds by the same rules (`src/roles/relay/feed_shedder.cpp`). A feed has the priority and the second of admission of its best subscription.
 Among equals, the one with fewer subscriptions is shed first, and one that only an archive pulls precedes all. Its offer names the shortage, so its peers move to
-a sibling that is not overloaded. At the floor, the node stops pulling it. If its packets run out, its subscribers report `suspended` with that reason, and it later
+a sibling that is not overloaded. Its packets yield to the other feeds' below the critical margin, and a feed that is off the air costs nothing. At the floor, the node stops pulling it. If its packets run out, its subscribers report `suspended` with that reason, and it later
 continues half a delay ahead, without its backlog.
 
 ### Measured uplink

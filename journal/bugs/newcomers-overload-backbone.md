@@ -10,7 +10,9 @@
 The coordinator decides, as for the edges' budget, so an edge's report now names the feed of each request. It does so only if a limit is configured that can be reached, so other networks' messages are unchanged.
 While the gateways have no room for a further copy, placement uses only the edges that carry the feed.
 
-**Choices.** There is no reserve for a failure: paths that each carry only a part of the feeds are a supported setup. The request is refused and not queued, because a queued request
+**Choices.** The paths have no reserve for a failure, because paths that each carry only a part of the feeds are a supported setup. The largest gateway or ingest is a reserve.
+The first version had none: at 71% of the sum of three gateways, the uneven assignment of eight feeds overloaded one, and the moves overloaded the others, in all three runs that were traced.
+ The request is refused and not queued, because a queued request
 keeps all lower priorities waiting, also those for feeds that flow. So whoever retries first gets a share that becomes free.
 
 **Tests.** `FeedBudget.*`, and the scenario `newcomers-exceed-the-paths`, which now misses none of 91,194 packets and admits five feeds.

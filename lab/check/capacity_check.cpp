@@ -1,6 +1,7 @@
 #include "lab/check/capacity_check.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "lab/check/excuses.h"
@@ -86,28 +87,43 @@ bool have_gateways_lost_cpu(const Plan& plan, size_t region, Duration time) {
   return gateways.size() == plan.scenario.topology.gateways_per_region;
 }
 
-// True if the paths from the feed's region lack the headroom for it beside the other feeds that cross them at `time`.
-bool are_paths_full(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes,
-                    const PlannedSubscription& request, Duration time) {
-  const size_t source_region = plan.feeds[request.feed].region;
-  double path_mbps = 0;
-  for (size_t index = 0; index < plan.scenario.paths.size(); ++index)
-    path_mbps += plan.draw_path_values(index)[kRateMbps];
-  if (source_region == request.region || path_mbps >= kUnlimitedRate.to_mbps()) return false;
-  std::set<size_t> feeds{request.feed};
+// True if a tier before the edges lacks the headroom for the request's feed beside the region's others at `time`.
+bool is_upstream_full(const Plan& plan, const std::vector<SubscriptionOutcome>& outcomes,
+                      const PlannedSubscription& request, Duration time) {
+  const Topology& topology = plan.scenario.topology;
+  std::map<size_t, size_t> subscription_counts{{request.feed, 1}};  // By feed.
+  bool is_carried = false;
   for (const SubscriptionOutcome& outcome : outcomes) {
     const PlannedSubscription& other = plan.subscriptions[outcome.index];
-    if (other.region != request.region || plan.feeds[other.feed].region != source_region) continue;
-    if (outcome.accept_time > time + kObservationSkew || outcome.leave_time <= time - kObservationSkew) continue;
-    // A feed that crosses the paths throughout needs no further capacity.
-    if (other.feed == request.feed && outcome.accept_time < time - kObservationSkew &&
-        outcome.leave_time > time + kObservationSkew)
-      return false;
-    feeds.insert(other.feed);
+    if (other.region != request.region || outcome.accept_time > time + kObservationSkew ||
+        outcome.leave_time <= time - kObservationSkew)
+      continue;
+    ++subscription_counts[other.feed];
+    is_carried |= other.feed == request.feed && outcome.accept_time < time - kObservationSkew &&
+                  outcome.leave_time > time + kObservationSkew;
   }
-  double load_mbps = 0;
-  for (const size_t feed : feeds) load_mbps += plan.feeds[feed].bitrate.to_mbps();
-  return kHeadroomFactor * load_mbps > path_mbps;
+  const PlannedFeed& requested_feed = plan.feeds[request.feed];
+  double copy_mbps = 0;  // At most, since the lab does not know which edges carry a feed.
+  double venue_mbps = 0;
+  double backbone_mbps = 0;
+  for (const auto& [index, count] : subscription_counts) {
+    const PlannedFeed& feed = plan.feeds[index];
+    copy_mbps += feed.bitrate.to_mbps() * static_cast<double>(std::min(count, topology.edges_per_region));
+    if (feed.venue == requested_feed.venue) venue_mbps += feed.bitrate.to_mbps();
+    if (feed.region == requested_feed.region && feed.region != request.region) backbone_mbps += feed.bitrate.to_mbps();
+  }
+  const auto sum_uplink_mbps = [&](Role role, size_t node_count) {
+    return topology.find_uplink_mbps(role).value_or(kUnlimitedRate.to_mbps()) *
+           static_cast<double>(std::max<size_t>(node_count - 1, 1));
+  };
+  const double gateway_mbps = sum_uplink_mbps(Role::kGateway, topology.gateways_per_region);
+  double path_mbps = plan.scenario.paths.empty() ? kUnlimitedRate.to_mbps() : 0;
+  for (size_t index = 0; index < plan.scenario.paths.size(); ++index)
+    path_mbps += plan.draw_path_values(index)[kRateMbps];
+  const bool is_source_full =
+      kHeadroomFactor * venue_mbps > sum_uplink_mbps(Role::kIngest, topology.ingests_per_venue) ||
+      kHeadroomFactor * backbone_mbps > std::min(gateway_mbps, path_mbps);
+  return kHeadroomFactor * copy_mbps > gateway_mbps || (is_source_full && !is_carried);
 }
 
 bool is_reason_true(const std::string& reason, bool is_full, bool is_saturated, bool has_fault) {
@@ -125,7 +141,7 @@ void check_capacity_refusals(const Plan& plan, Measurements& measurements) {
     const PlannedSubscription& subscription = plan.subscriptions[outcome.index];
     const RegionLoad& region = regions[subscription.region];
     for (const auto& [time, reason] : outcome.capacity_refusals) {
-      if (reason == "uplink_saturated" && are_paths_full(plan, measurements.totals.outcomes, subscription, time))
+      if (reason == "uplink_saturated" && is_upstream_full(plan, measurements.totals.outcomes, subscription, time))
         continue;
       const double load_mbps = region.accepted.get_mbps(time + kObservationSkew) -
                                region.departed.get_mbps(time - kObservationSkew) +

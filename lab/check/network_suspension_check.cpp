@@ -19,13 +19,21 @@ std::span<const Sample> get_recent(const std::vector<Sample>& samples, Duration 
   return std::span(samples).first(end).last(std::min<size_t>(end, length / kShortageSampleInterval + 1));
 }
 
-// An edge sends each stream, and the tiers before it send each feed at least once.
-DataRate sum_load(const Plan& plan, Role role, const Streams& streams) {
+bool has_match_ended(const Plan& plan, size_t feed_index, Duration time) {
+  return std::ranges::any_of(plan.events, [&](const PlannedEvent& event) {
+    return event.stops_process() && event.time <= time && event.get_end_time() >= plan.scenario.duration &&
+           plan.count_targeted_publishers(event, feed_index) == plan.scenario.feeds.publishers_per_feed;
+  });
+}
+
+// An edge keeps room for each stream. The tiers before it send each feed at least once, until its match has ended.
+DataRate sum_load(const Plan& plan, Role role, const Streams& streams, Duration time) {
   DataRate load;
   std::vector<bool> is_counted(plan.feeds.size());
   for (const SubscriptionOutcome* stream : streams) {
     const size_t feed = plan.subscriptions[stream->index].feed;
-    if (role == Role::kEdge || !is_counted[feed]) load += plan.feeds[feed].bitrate;
+    if (role == Role::kEdge || (!is_counted[feed] && !has_match_ended(plan, feed, time)))
+      load += plan.feeds[feed].bitrate;
     is_counted[feed] = true;
   }
   return load;
@@ -153,8 +161,9 @@ const NetworkSuspensionCheck::TierHistory& NetworkSuspensionCheck::get_history(T
     std::ranges::copy_if(streams, std::back_inserter(active),
                          [&](const auto* stream) { return stream->is_active(time); });
     const bool is_edge = tier.role == Role::kEdge;
-    loads.push_back({sum_load(plan_, tier.role, active), is_edge && measurements_.are_edges_saturated &&
-                                                             measurements_.are_edges_saturated(tier.group, time)});
+    loads.push_back(
+        {sum_load(plan_, tier.role, active, time),
+         is_edge && measurements_.are_edges_saturated && measurements_.are_edges_saturated(tier.group, time)});
     history.orders.push_back(
         is_edge ? OrderSample{find_min_suspended_accept_time(plan_, active, time)}
                 : OrderSample{.may_suspend_feed = list_suspendable_feeds(plan_, node_count, active, time)});

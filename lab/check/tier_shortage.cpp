@@ -35,8 +35,7 @@ double get_cpu_share(const PlannedEvent& event, const std::vector<TierLoad>& loa
 
 NodeState get_node_state(const Plan& plan, size_t node_index, const std::vector<TierLoad>& loads, size_t sample_index) {
   const Duration time = kShortageSampleInterval * sample_index;
-  const std::optional<double> declared_mbps =
-      plan.nodes[node_index].role == Role::kEdge ? plan.scenario.topology.edge_uplink_mbps : std::nullopt;
+  const std::optional<double> declared_mbps = plan.scenario.topology.find_uplink_mbps(plan.nodes[node_index].role);
   NodeState state{.mbps = declared_mbps.value_or(kUnlimitedRate.to_mbps())};
   const auto limit_rate = [&](const std::optional<NumberRange>& mbps) {
     if (!mbps || mbps->minimum >= state.mbps) return;
@@ -109,8 +108,7 @@ std::vector<ShortageSample> sample_shortage(const Plan& plan, Tier tier, const s
     const double served_share = lacks_room ? state.get_served_share(load.rate, lacks_cpu) : kHeadroomFactor;
     lag = std::clamp(lag + scale_duration(kShortageSampleInterval, 1 - std::min(served_share, kHeadroomFactor)),
                      Duration{}, plan.scenario.delay);
-    const bool is_rate_limited =
-        state.has_rate_fault || (tier.role == Role::kEdge && plan.scenario.topology.edge_uplink_mbps);
+    const bool is_rate_limited = state.has_rate_fault || plan.scenario.topology.find_uplink_mbps(tier.role);
     samples.push_back(
         {lacks_room, lacks_cpu, lacks_room && is_rate_limited && state.running_mbps < required_mbps, lag});
   }

@@ -303,9 +303,7 @@ NetworkConfig Plan::make_network_config() const {
     if (node.role != Role::kArchive) entry.worker_count = scenario.topology.relay_workers;
     entry.region = fmt::format("region-{}", node.region);
     if (node.role == Role::kIngest) entry.venue = get_venue_name(node.venue);
-    if (node.role == Role::kEdge && scenario.topology.edge_uplink_mbps) {
-      entry.uplink_rate = DataRate::from_mbps(*scenario.topology.edge_uplink_mbps);
-    }
+    if (const auto mbps = scenario.topology.find_uplink_mbps(node.role)) entry.uplink_rate = DataRate::from_mbps(*mbps);
   }
   for (const PlannedFeed& feed : feeds) config.feeds.push_back({feed.name, get_venue_name(feed.venue), feed.bitrate});
   return config;

@@ -31,6 +31,10 @@ Topology parse_topology(TomlValue table) {
     if (topology.archives == 1) value.reject("must be 0, or at least 2: saving a packet takes two archives");
   }
   if (const auto value = table["edge_uplink_mbps"]) topology.edge_uplink_mbps = value.get_number(0.001, kMaxRateMbps);
+  if (const auto value = table["gateway_uplink_mbps"])
+    topology.gateway_uplink_mbps = value.get_number(0.001, kMaxRateMbps);
+  if (const auto value = table["ingest_uplink_mbps"])
+    topology.ingest_uplink_mbps = value.get_number(0.001, kMaxRateMbps);
   if (const auto value = table["edge_queue_ms"]) topology.edge_queue_ms = value.get_number(0, kMaxMilliseconds);
   if (const auto value = table["relay_workers"]) topology.relay_workers = parse_count(value, 1, 64);
   if (const auto value = table["media_cost_factor"]) topology.media_cost_factor = value.get_number(1, 10'000);

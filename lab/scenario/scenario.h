@@ -12,7 +12,7 @@
 #include "core/base/error.h"
 #include "core/base/ids.h"
 #include "core/base/random.h"
-#include "core/config/bonding_mode.h"
+#include "core/config/network_config.h"
 
 namespace feedrelay::lab {
 
@@ -67,6 +67,8 @@ struct Topology {
   size_t archives = 0;
   std::optional<double> edge_uplink_mbps;
   double edge_queue_ms = 50;
+  std::optional<double> gateway_uplink_mbps;
+  std::optional<double> ingest_uplink_mbps;
   size_t relay_workers = 0;  // 0: the host chooses.
   // The rest is for the simulator only.
   double media_cost_factor = 1;   // Multiplies a node's CPU time for each media datagram.
@@ -77,6 +79,13 @@ struct Topology {
   std::optional<double> site_cores;    // For each site.
   std::optional<double> venue_cores;   // For the publishers of each venue, and as many for its standbys.
   size_t socket_buffer_bytes = kSimulatedSocketBufferBytes;
+
+  // The configured `uplink_mbps` of the nodes with `role`.
+  std::optional<double> find_uplink_mbps(Role role) const {
+    if (role == Role::kEdge) return edge_uplink_mbps;
+    if (role == Role::kGateway) return gateway_uplink_mbps;
+    return role == Role::kIngest ? ingest_uplink_mbps : std::nullopt;
+  }
 };
 
 struct FeedSettings {

@@ -29,8 +29,10 @@ void FeedShedder::update(Instant now, WorkerLoad load, std::span<const FeedLoad>
     // The counts change with every move, and two feeds of one rank must not displace each other in turn.
     if (const LoadShedder::Key key = make_key(feed); is_new || key.rank != entry.key.rank) entry.key = key;
     while (shedder_.contains(entry.key)) entry.key.peer = PeerId{static_cast<uint64_t>(entry.key.peer) + 1};
+    // The packets of a feed that falls silent during a lag may be waiting in the node's own socket.
+    entry.is_off_air = feed.is_off_air && (is_new || entry.is_off_air || !load.has_lag);
     shedder_.add_subscription(entry.key, get_feed_key(feed.name),
-                              feed.bitrate * (kFeedCost + feed.demand.stream_count));
+                              entry.is_off_air ? DataRate{} : feed.bitrate * (kFeedCost + feed.demand.stream_count));
   }
   shedder_.set_typical_bitrate(max_bitrate);
   // Most of a feed's cost is its input, so streams that catch up show no spare capacity.

@@ -16,11 +16,12 @@ struct FeedLoad {
   DataRate bitrate;
   Demand demand;
   std::optional<double> payload_bytes{};  // The mean of its packets.
+  bool is_off_air = false;
 };
 
 // Each feed counts as one subscription of a LoadShedder, with the rank of the best one behind it. A feed that is shed
 // says so in its offer, so that its peers move to a sibling with room, and its subscribers know the reason of a gap. It
-// is suspended only once the node has no more slack to spend.
+// is suspended only once the node has no more slack to spend. A feed that is off the air costs nothing.
 class FeedShedder {
  public:
   struct State {
@@ -40,6 +41,7 @@ class FeedShedder {
   struct Entry {
     LoadShedder::Key key;
     State state;
+    bool is_off_air = false;
   };
 
   LoadShedder shedder_{false};

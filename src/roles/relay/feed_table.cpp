@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/feed/off_air.h"
 #include "transport/link/timing.h"
 
 namespace feedrelay {
@@ -126,7 +127,8 @@ std::vector<FeedLoad> FeedTable::list_feed_loads() const {
   for (const auto& [name, entry] : entries_) {
     const Feed& feed = entry.feed;
     if (feed.demand.first_slot != kNever)
-      feeds.push_back({name, feed.get_parameters().bitrate, feed.demand, measure_payload_bytes(feed)});
+      feeds.push_back(
+          {name, feed.get_parameters().bitrate, feed.demand, measure_payload_bytes(feed), entry.is_off_air});
   }
   return feeds;
 }
@@ -170,6 +172,7 @@ Instant FeedTable::review(Instant now, const CandidateFinder& find_candidates) {
       entry.scheduler.set_share(share);
       entry.scheduler.set_shortage(now, state.shortage, state.is_suspended);
       entry.scheduler.update(now, find_candidates(name), is_saturated_);
+      entry.is_off_air = is_off_air(now, entry.feed);
       searching_count_ += entry.scheduler.is_searching() ? 1 : 0;
       if (is_ingest_ && entry.feed.find_missing_before_cut(now) != kNever) {
         Offer offer = entry.feed.get_offer();

@@ -92,6 +92,7 @@ class FeedTable {
     std::vector<std::optional<Demand>> demands;
     uint64_t forwarded_offer_version = 0;
     Instant forwarded_heartbeat_slot;
+    bool is_off_air = false;  // At the last review.
   };
 
   RangeScheduler::Share get_search_share() const;

@@ -41,7 +41,9 @@ void LoadMeter::record_sample(Instant now, const Sample& sample) {
   const Instant start = std::exchange(sample_time_, now);
   const Duration uplink_time = std::exchange(uplink_time_, {});
   const Duration stall = std::min(now - start, sample.input_wait);
-  if (measurement_.duration < kMeasurementTime && stall > kMaxInputWait && now >= recovery_end_)
+  const bool had_spare_cpu =
+      measurement_.duration < kMeasurementTime || 2 * measurement_.uplink_seconds > measurement_.seconds;
+  if (had_spare_cpu && stall > kMaxInputWait && now >= recovery_end_)
     recovery_end_ = now + std::min(2 * stall, kMaxRecoveryTime);
   if (busy_since_ > start) return;
 

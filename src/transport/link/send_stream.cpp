@@ -4,6 +4,7 @@
 
 #include "core/base/containers.h"
 #include "core/base/prefetch.h"
+#include "transport/link/timing.h"
 
 namespace feedrelay {
 namespace {
@@ -261,6 +262,10 @@ std::optional<Instant> SendStream::find_next_slot(Instant arrival_time) {
       next_state_index_ = index;
     }
   }
+  // A shed feed shares the others' deficit only down to the critical margin. Its backlog would otherwise stay the most
+  // urgent until all feeds miss their slots.
+  if (result && get_feed().get_offer().is_shed_here)
+    result = std::max(*result, arrival_time + get_critical_margin(get_slack_floor(delay, get_demand().reserve)));
   return result;
 }
 

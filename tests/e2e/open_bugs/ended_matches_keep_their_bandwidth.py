@@ -1,6 +1,6 @@
-"""Suspended feeds must resume within two delays once the relays have room for them.
+"""Suspended feeds must resume within two delays once the edges have room for them.
 
-Eight feeds of 2 Mbit/s have subscribers of priority 0 to 7. A reload limits each ingest to two feeds. The matches of
+Eight feeds of 2 Mbit/s have subscribers of priority 0 to 7. A reload limits each edge to two feeds. The matches of
 the served feeds then end in order, and their subscribers wait for the next match. Four feeds fit, and three suffice
 for a pass. With --control, those subscribers leave too.
 """
@@ -13,7 +13,7 @@ cluster = Cluster(8, 2)
 publishers = cluster.start_feeds()
 subscribers = [cluster.start_subscriber(f"site-b{feed}", [feed], priority=feed) for feed in range(8)]
 time.sleep(4)
-cluster.reload_nodes({"ingest": "uplink_mbps = 5.6"})
+cluster.reload_nodes({"edge": "uplink_mbps = 5.6"})
 time.sleep(13)
 suspended_subscribers, ending_processes = [], []
 for publisher, subscriber in zip(publishers, subscribers):

@@ -18,10 +18,9 @@ TIMEOUT_S = 120
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 BUGS = {
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
-    "ended_matches_keep_their_bandwidth": "a feed that is off air counts as demand",
+    "ended_matches_keep_their_bandwidth": "on an edge, a feed that is off air counts as demand",
     "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
     "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
-    "shedding_gateways_lose_packets_of_other_feeds": "feeds are shed only after every feed's margin is spent",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
     "shared_host_search_misses_packets": "on a shared host, the next standby is dialled after up to 10 s",

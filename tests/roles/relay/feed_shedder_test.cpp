@@ -58,6 +58,21 @@ TEST_F(FeedShedderTest, SuspendsOnlyAtTheFloorAndResumesWithTheCapacity) {
   EXPECT_EQ(list_shed_feeds(), "");
 }
 
+TEST_F(FeedShedderTest, AFeedThatIsOffTheAirLeavesItsShareUntilItReturns) {
+  add_feed("a", 0, 1s, 1);
+  add_feed("b", 0, 2s, 1);
+  add_feed("c", 0, 3s, 1);
+  run_for(100ms, {.cpu_utilization = 1, .served_fraction = 0.5});
+  feeds_.front().is_off_air = true;
+  run_for(1s, {.cpu_utilization = 1, .has_lag = true});
+  EXPECT_EQ(list_shed_feeds(), "bc");
+  run_for(100ms, {.cpu_utilization = 1});
+  EXPECT_EQ(list_shed_feeds(), "c");
+  feeds_.front().is_off_air = false;
+  run_for(100ms, {.cpu_utilization = 1});
+  EXPECT_EQ(list_shed_feeds(), "bc");
+}
+
 TEST_F(FeedShedderTest, OnlyABetterRankDisplacesAServedFeed) {
   add_feed("a", 0, 1s, 5);
   add_feed("b", 0, 1s, 4);

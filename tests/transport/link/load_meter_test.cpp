@@ -93,6 +93,18 @@ TEST_F(LoadMeterTest, NeitherAStallNorItsCatchUpIsAnOverload) {
   }
 }
 
+TEST_F(LoadMeterTest, AStallDoesNotLowerTheCapacityOfAFullUplink) {
+  run_for(1s, Backlog::kUplink, 1);
+  now_ += 3s;
+  *sample_.slack -= 3s;
+  sample_.input_wait = 3s;
+  input_fraction_ = 2;
+  for (int step = 0; step < 30; ++step) {
+    run_for(100ms, Backlog::kUplink, 1.1);
+    EXPECT_GE(meter_.get_served_fraction(), 1);
+  }
+}
+
 TEST_F(LoadMeterTest, AnUpstreamsLagIsNoOverload) {
   run_for(5s, Backlog::kNone, 0.5);
   EXPECT_GE(meter_.get_served_fraction(), 1);

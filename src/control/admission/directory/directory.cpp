@@ -401,8 +401,8 @@ class Directory final : public RelayAdmissionService {
     const Denial denial = is_behind_queue ? check_request(now, client) : place_request(now, client);
     // The subscribers of an edge whose failure has gone unnoticed are counted twice.
     if (denial != Denial::kNone && !pacer_.has_shortage()) schedule_.raise_alert(now);
-    if (!may_wait(client, denial)) return refuse_request(now, client, denial);
     if (defers_to_other_gateways(now, denial)) return refuse_request(now, client, Denial::kNoEdgeAvailable);
+    if (!may_wait(client, denial)) return refuse_request(now, client, denial);
     if (is_behind_queue || denial != Denial::kNone) enqueue_request(now, client, denial);
   }
 
@@ -421,8 +421,14 @@ class Directory final : public RelayAdmissionService {
     return feed_budget_.has_room(get_feed_key(client.request.feed));
   }
 
-  // A queued request keeps lower priorities waiting, which gains it nothing unless it needs the edges' capacity.
+  bool fits_empty_region(DataRate bitrate) const {
+    const auto has_room = [bitrate](const EdgeView& edge) { return bitrate <= edge.report.uplink_rate * kMaxFill; };
+    return bitrate <= totals_.budget + DataRate{1} && std::ranges::any_of(region_.get_edges(), has_room);
+  }
+
+  // A queued request keeps lower priorities waiting, which gains it nothing unless they would take the room it needs.
   bool may_wait(const Client& client, Denial denial) const {
+    if (denial == Denial::kRegionFull || denial == Denial::kEdgeFull) return fits_empty_region(client.bitrate);
     return denial != Denial::kSubscriptionLimit && (denial != Denial::kUplinkSaturated || has_upstream_room(client));
   }
 

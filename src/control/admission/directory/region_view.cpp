@@ -17,6 +17,8 @@ constexpr Duration kDepartureMemory = 1s;
 constexpr Duration kReturnTime = 5s;
 // What an edge can send of media and its headers, as a fraction of its uplink rate.
 constexpr double kMaxMediaFill = 0.975;
+// The progress messages and probes of one subscription, whatever its bitrate.
+constexpr DataRate kSubscriptionMessageRate = DataRate::from_mbps(0.03);
 
 std::string_view get_edge_name(const EdgeView& edge) { return edge.contact.name; }
 
@@ -34,6 +36,8 @@ Denial check_headers(const RegionTotals& totals, DataRate load, bool has_unmeasu
   const double scale = totals.reported_load > DataRate{} ? load / totals.reported_load : 0;
   const DataRate wire_load = load + totals.header_load * scale;
   if (wire_load > totals.budget * (kMaxWireFill / kBudgetFill)) return Denial::kUplinkSaturated;
+  const DataRate message_load = kSubscriptionMessageRate * (static_cast<double>(totals.subscription_count) * scale);
+  if (wire_load + message_load > totals.budget * (kMaxMediaFill / kBudgetFill)) return Denial::kUplinkSaturated;
   // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve.
   // Another feed may be on the air, so the guess refuses it only if the uplinks could not carry both.
   const double max_fill = has_unmeasured_feed ? kMaxWireFill : kMaxMediaFill;

@@ -17,10 +17,16 @@ struct Source {
 
 DataRate get_budget(DataRate rate) { return rate < kUnlimitedRate ? rate * kBudgetFill : kUnlimitedRate; }
 
+// Without the largest uplink, unless it is the only one. Feeds are assigned by hash, so even nodes that are all up
+// cannot fill their uplinks evenly.
 DataRate sum_uplink_rates(const NodeList& nodes) {
+  if (nodes.empty()) return kUnlimitedRate;
+  const NodeConfig* largest = *std::ranges::max_element(nodes, {}, &NodeConfig::uplink_rate);
   DataRate rate;
-  for (const NodeConfig* node : nodes) rate += node->uplink_rate;
-  return nodes.empty() ? kUnlimitedRate : rate;
+  for (const NodeConfig* node : nodes) {
+    if (node != largest || nodes.size() == 1) rate += node->uplink_rate;
+  }
+  return rate;
 }
 
 DataRate sum_path_rates(const NetworkConfig& config, const NodeList& receivers, const NodeList& senders) {

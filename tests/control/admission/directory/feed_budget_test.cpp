@@ -43,7 +43,7 @@ TEST(FeedBudget, RefusesFeedsThatAnEarlierTierCannotCarry) {
   const std::vector<std::function<void(NetworkConfig&)>> limits{
       limit_paths, [](NetworkConfig& config) { set_uplink_rates(config, "remote-gateway", kNarrowRate); },
       [](NetworkConfig& config) { set_uplink_rates(config, "remote-ingest", kNarrowRate); },
-      [](NetworkConfig& config) { set_uplink_rates(config, "gateway", kNarrowRate * 0.5); }};
+      [](NetworkConfig& config) { set_uplink_rates(config, "gateway", kNarrowRate); }};
   for (const auto& limit_rates : limits) {
     for (const Duration interval : {0ms, 500ms}) {
       FakeRegion region({});
@@ -96,7 +96,7 @@ TEST(FeedBudget, FailuresOfEdgesAndGatewaysFreeNoShare) {
 
 TEST(FeedBudget, FullGatewaysOpenNoFurtherCopy) {
   FakeRegion region({});
-  add_remote_venue(region, [](NetworkConfig& config) { set_uplink_rates(config, "gateway", kNarrowRate * 0.5); });
+  add_remote_venue(region, [](NetworkConfig& config) { set_uplink_rates(config, "gateway", kNarrowRate); });
   const SubscriberGroup first = request_feeds(region, 4, 500ms);
   const SubscriberGroup newcomers = add_group(region, 60);
   EXPECT_EQ(count_accepted(newcomers), 60);

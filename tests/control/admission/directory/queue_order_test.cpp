@@ -30,5 +30,17 @@ TEST(QueueOrder, ARequestThatItsEdgeDeniesKeepsItsPosition) {
   }
 }
 
+TEST(QueueOrder, ARequestThatCanNeverFitBlocksNoLowerPriority) {
+  for (const size_t edge_count : {2U, 4U}) {
+    FakeRegion region({.edge_count = edge_count, .uplink_mbps = 25, .bitrate_mbps = 0.5});
+    region.change_config([](NetworkConfig& config) { config.feeds[1].bitrate = DataRate::from_mbps(30); });
+    region.run_for(4s);
+    const FakeHost& oversized = region.add_subscriber("feed-1", {.subscribe_feeds = {"*"}, .priority = 1});
+    region.run_for(2s);
+    EXPECT_TRUE(has_reported(oversized, "region_full"));
+    EXPECT_EQ(count_accepted(add_group(region, 1)), 1);
+  }
+}
+
 }  // namespace
 }  // namespace feedrelay

@@ -315,6 +315,15 @@ TEST(Headers, ReserveCoversThoseThatHaveBeenMeasured) {
   }
 }
 
+// The budget would take 20. Each needs 98 kbit/s with its messages, so 16 fit on the edge that survives.
+TEST(Headers, ReserveCoversTheMessagesOfSlowFeeds) {
+  FakeRegion region({.edge_count = 2, .uplink_mbps = 1.62, .bitrate_mbps = 0.064});
+  const SubscriberGroup group = add_group(region, 20);
+  settle_region(region);
+  EXPECT_EQ(count_accepted(group), 16);
+  EXPECT_TRUE(has_reported(*group.back(), "uplink_saturated"));
+}
+
 TEST(Shortage, FailoverWhoseNewClaimIsDelayedGivesTheQueueNothing) {
   FakeRegion region({.edge_count = 2, .uplink_mbps = 100, .round_trip = 10ms});
   const SubscriberGroup existing = add_group(region, 8);
