@@ -35,6 +35,8 @@ Result<std::unique_ptr<RistOutputProxy>> RistOutputProxy::open(const SocketAddre
   if (!sockets) return tl::unexpected(sockets.error());
   RistOptions sender_options = options;
   sender_options.address = sockets->front().get_address();
+  // The simple profile has no session, but librist stops sending to a receiver whose RTCP has ceased for this long.
+  if (proxy->is_simple_) sender_options.peer.session_timeout = INT32_MAX;
   for (size_t index = 0; index < sockets->size(); ++index) {
     const Result<> added = proxy->add_port({address.ip, static_cast<uint16_t>(address.port + index)},
                                            std::move((*sockets)[index]), index + 1 == sockets->size());

@@ -188,10 +188,19 @@ void SrtPeers::update_peer(Instant now, Peer& peer) {
   // Without a latency, a decoder waits for every packet. libsrt does not reveal the decoder's own tlpktdrop.
   const bool may_drop = stats.msSndTsbPdDelay > 0;
   peer.estimated_count = may_drop ? peer.drop_estimator.get_count() : 0;
+  const uint64_t previous_dropped_count = peer.dropped_count;
   update_dropped_count(peer, sender_drop_count + peer.estimated_count);
   const uint64_t possible_count = may_drop ? peer.drop_estimator.get_possible_count() : 0;
   possible_drop_count_ += possible_count - std::exchange(peer.drop_bounds.possible_count, possible_count);
   if (may_drop && peer.drop_estimator.has_possible_drop()) has_possible_drop_ = true;
+  // libsrt never probes a window of 0, so a damaged ACK, or the loss of the one that opens the window, stops it for
+  // good.
+  if (stats.pktFlowWindow > 0 || peer.dropped_count == previous_dropped_count) return;
+  const Duration silence = now - peer.progress_time;
+  if (!peer.is_silent || silence <= get_srt_socket_value(peer.socket, SRTO_PEERIDLETIMEO) * 1ms) return;
+  log_limited(spdlog::level::warn, "{}: closed the connection to {}, whose flow window has been 0 for {} ms", name_,
+              peer.address.to_string(), silence / 1ms);
+  peer.removal_time = now;
 }
 
 // libsrt releases nothing while it waits for the timestamp of its first packet, however wrong that is.
