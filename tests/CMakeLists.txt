@@ -92,6 +92,7 @@ if(NOT FEEDRELAY_SANITIZERS)
                uplink-slows-twice)
     add_seed_search_test(${name} ${some_seeds_directory}/${name}.toml "packets were missed")
   endforeach()
+  add_seed_search_test(surge-fills-small-edges ${some_seeds_directory}/surge-fills-small-edges.toml "edge_full")
   add_seed_search_test(archive-pauses-during-live-outage ${some_seeds_directory}/archive-pauses-during-live-outage.toml
                        "saved more than 5 s after publication")
 

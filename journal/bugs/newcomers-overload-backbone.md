@@ -20,4 +20,4 @@ keeps all lower priorities waiting, also those for feeds that flow. So whoever r
 **Cost.** The promise allows a refusal only for the edges' capacity. It conflicts here with the existing subscribers' delivery, which ranks first. A feed that is off the air holds its share, as on the edges.
 With such limits, a gateway scans its ledger up to ten times a second, and a report holds 16 requests in place of 20. The requests at an edge of 0.3.0 are checked only at placement, so a burst through two gateways can exceed the limit.
 
-**Still open.** A region knows neither the other regions' feeds nor those that only its archives record.
+**Still open.** A region knows neither the other regions' feeds nor those that only its archives record. `expected_failures/regions-exceed-venue-gateways` shows it.

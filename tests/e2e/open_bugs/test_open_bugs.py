@@ -19,7 +19,6 @@ UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--ki
 BUGS = {
     "sibling_relays_ignore_priority_order": "each ingest or gateway orders only its own feeds",
     "ended_matches_keep_their_bandwidth": "on an edge, a feed that is off air counts as demand",
-    "edges_without_gateways_ignore_priority_order": "an edge without a gateway grants claims that it cannot serve",
     "slow_ingest_uplinks_suspend_nothing": "a slow uplink is found only from the loss at four sites",
     "joined_edges_stay_on_draining_gateway": "an edge takes its refused connections to a new gateway for flapping",
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",

@@ -34,6 +34,12 @@ constexpr Duration kUnwelcomeRenewalInterval = 300ms;
 // An edge announces a suspension and its end by itself.
 constexpr Duration kThrottledClaimInterval = 1500ms;
 
+// A full edge denies the repair claims by which a subscriber would try it, and orders only primary claims by rank.
+bool is_full_edge_with_gateway(const EdgeSession& session) {
+  return session.is_connected && !session.is_silent && session.has_gateway &&
+         (session.prefers_move || session.denial == Denial::kEdgeFull);
+}
+
 }  // namespace
 
 void EdgeSession::set_kind(Instant now, ClaimKind new_kind) {
@@ -243,8 +249,17 @@ bool EdgePool::apply_reply(Instant now, EdgeSession& session, ClaimReply reply, 
   session.is_saturated = reply.is_saturated;
   session.has_gateway = reply.has_gateway;
   session.has_alternatives = !reply.edges.empty();
-  update_suspension(now, session, reply);
-  const bool can_wait = host_.get_delay() >= kAmpleDelay && reply.denial == Denial::kNone && !reply.prefers_move;
+  // An edge without gateways grants every claim, because their outage may be that of the whole region. If it is not,
+  // the subscription has to take its turn at the edges that can serve it, and must not be moved back.
+  const bool lacks_feed = suspension_ != Denial::kNone || host_.get_margin(now) <= host_.get_delay() / 4;
+  if (is_accepted_ && !reply.has_gateway && reply.denial == Denial::kNone &&
+      (lacks_feed || session.kind != ClaimKind::kPrimary) &&
+      std::ranges::any_of(sessions_, is_full_edge_with_gateway)) {
+    session.denial = Denial::kEdgeIsolated;
+  } else {
+    update_suspension(now, session, reply);
+  }
+  const bool can_wait = host_.get_delay() >= kAmpleDelay && session.denial == Denial::kNone && !reply.prefers_move;
   const Duration standby_interval = can_wait ? kAmpleStandbyRenewalInterval : kStandbyRenewalInterval;
   Duration interval = session.kind == ClaimKind::kStandby ? standby_interval : kRenewalInterval;
   const bool is_unwelcome = reply.denial != Denial::kNone || (reply.prefers_move && !reply.edges.empty());
