@@ -2,7 +2,8 @@
 
 This design is **not merged**. It passes reduced copies of the scenario, but has shown no gain at full size, and adds margins
 and special cases to the search. The commit "Bound the reaction to a stall, and to a crash after it" has its code and tests, and
-the next commit reverts it. The causes below are therefore still present.
+the next commit reverts it. The causes below are therefore still present, except for
+[the reports of crashed edges](bugs/crashed-edges-pause-the-search.md).
 
 That commit passes the `admission`, `lab_simulate` and `scenarios` tests (without the expected failures), seeds 8,001 to 8,008 of
 `shared-host-stalls-at-peak` (0 of 5,171,506 packets missed), and 24 seeds of `small-cpu-shortage` (0 of 46,802,237). It has

@@ -12,3 +12,10 @@ and a paused subscriber pulls only from its primary edge. These rules keep a bus
 - A paused subscriber changed to its standby if only the primary edge said that it reached no gateway. The test's failures fell from 4 of 150 seeds to none. But the finder's case still failed in 8 of 48 runs,
   and handshakes during a shortage of the gateways exceeded the bound of `CollapseTest`.
 - The wait for a new standby continued across pauses instead of restarting. That changed nothing.
+
+Later traces of two related cases, without an attempt:
+
+- An edge that receives a tenth of its input beside late gateways offers a failing link at once, but also reports the gateways' shortage, which pauses its subscriber.
+  Letting that offer override the report was not tried: one lost probe during a real shortage gives the same offer, and would start every subscriber's search.
+- If both edges of a subscriber lack CPU time, it takes the whole region for short, and never searches. Only edges with double ticks answer probes as busy, so a probe cannot tell the two cases apart.
+  With half of the edges impaired, 2 of 40 generated scenarios missed packets.

@@ -393,7 +393,9 @@ class Selector final : public EdgeSelector {
     const bool has_edge =
         std::ranges::any_of(sessions, [&](const EdgeSession& session) { return !host_.is_down(now, session.peer); });
     for (const EdgeSession& session : sessions) {
-      if (host_.is_overloaded(now, session.peer)) pause_.record_overload(now, session.contact.name);
+      // The link to a crashed edge keeps its last condition until it times out, which takes a standby seconds.
+      if (host_.is_overloaded(now, session.peer))
+        pause_.record_overload(host_.get_heard_time(session.peer), session.contact.name);
     }
     const bool is_welcome = !lacks_primary_ && !sessions[0].prefers_move;
     const bool is_kept = is_welcome && host_.is_overloaded(now, sessions[0].peer);

@@ -21,9 +21,11 @@ constexpr Duration kKeptMemory = 1s;
 
 }  // namespace
 
-void SearchPause::record_overload(Instant now, const std::string& edge) {
-  if (std::exchange(last_edge_, edge) != edge) other_overload_time_ = overload_time_;
-  overload_time_ = now;
+void SearchPause::record_overload(Instant report_time, const std::string& edge) {
+  if (edge != last_edge_) other_overload_time_ = std::max(other_overload_time_, std::min(report_time, overload_time_));
+  if (report_time < overload_time_) return;
+  last_edge_ = edge;
+  overload_time_ = report_time;
 }
 
 bool SearchPause::is_region_busy(Instant now) const {

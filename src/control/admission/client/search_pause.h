@@ -32,8 +32,8 @@ class SearchPause {
     bool has_supplied_edge = false;
   };
 
-  // `edge` has said that it is short of CPU time.
-  void record_overload(Instant now, const std::string& edge);
+  // `edge` has said at `report_time` that it is short of CPU time. The calls may be in any order of that time.
+  void record_overload(Instant report_time, const std::string& edge);
   // True if the region has recently had no CPU time to spare. Silent edges may then only be late.
   bool is_region_busy(Instant now) const;
   // Returns true during a pause.

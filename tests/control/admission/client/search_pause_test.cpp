@@ -83,6 +83,13 @@ TEST_F(SearchPauseTest, APauseEndsOnceAnEdgeWithoutOverloadHasRestoredTheMargin)
   EXPECT_EQ(run_for(kDelay, {"b"}), 1);
 }
 
+TEST_F(SearchPauseTest, AnOldReportStartsNoPauseInAnyOrder) {
+  for (const char* edge : {"a", "b", "a"}) pause_.record_overload(*edge == 'a' ? now_ : now_ - 1s, edge);
+  EXPECT_FALSE(pause_.update(now_, status_, random_));
+  pause_.record_overload(now_ - kStep, "b");
+  EXPECT_TRUE(pause_.update(now_, status_, random_));
+}
+
 TEST_F(SearchPauseTest, APauseEndsWhenTheEdgesFail) {
   run_for(20 * kDelay, {"a", "b"});
   status_.has_edge = false;
