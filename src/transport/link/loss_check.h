@@ -15,7 +15,12 @@ class LossCheck {
   void add_packets(Instant now, uint64_t sent_count, uint64_t received_count) {
     sent_count_ += static_cast<double>(sent_count);
     received_count_ += static_cast<double>(received_count);
-    if (sent_count_ < kSamplePackets) return;
+    if (sent_count_ < kSamplePackets) {
+      // A rarely probed link would keep the sum of a past fault, and show it as loss once the link is needed again.
+      if (now - sample_start_ > kMaxSampleDuration) restart_test(now);
+      return;
+    }
+    sample_start_ = now;
     const double loss = 1 - std::exchange(received_count_, 0) / std::exchange(sent_count_, 0);
     sum_ = std::clamp(sum_ + std::clamp(loss, 0.0, kMaxSampleLoss) - kToleratedLoss, 0.0, 1 + kMaxSampleLoss);
     if (sum_ > 1) lossy_time_ = now;
@@ -28,12 +33,20 @@ class LossCheck {
 
  private:
   static constexpr double kSamplePackets = 24;
+  // SourceState::lossy_probe_count shows the loss of a link that sends too little for a sample in this time.
+  static constexpr Duration kMaxSampleDuration = 3s;
   static constexpr double kToleratedLoss = 0.09;
   static constexpr double kMaxSampleLoss = 0.4;
+
+  void restart_test(Instant now) {
+    sent_count_ = received_count_ = sum_ = 0;
+    sample_start_ = now;
+  }
 
   double sent_count_ = 0;
   double received_count_ = 0;
   double sum_ = 0;
+  Instant sample_start_ = kLongAgo;
   Instant lossy_time_ = kLongAgo;
   Instant below_limit_time_ = kLongAgo;
 };

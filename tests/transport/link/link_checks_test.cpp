@@ -126,6 +126,14 @@ TEST_F(LossCheckTest, HeavyLossIsNoticedAndForgottenWithinAFifthOfTheDelay) {
   EXPECT_FALSE(send_for(1min, 0.01));
 }
 
+TEST_F(LossCheckTest, LossThatEndedWhileTheLinkWasIdleDoesNotReturn) {
+  ASSERT_TRUE(send_for(kDelay, 0.5));
+  const Instant lossy_time = check.get_lossy_time();
+  for (int index = 0; index < 12; ++index) check.add_packets(now += 1s, 1, 1);
+  EXPECT_FALSE(send_for(kDelay, 0));
+  EXPECT_EQ(check.get_lossy_time(), lossy_time);
+}
+
 TEST_F(LossCheckTest, CountsOfSinglePacketsAddUp) {
   for (int index = 0; index < 1000; ++index) check.add_packets(now, 1, index % 20 == 0 ? 0 : 1);
   EXPECT_EQ(check.get_lossy_time(), kLongAgo);
