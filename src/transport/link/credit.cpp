@@ -73,6 +73,8 @@ void CreditIssuer::receive_progress(Instant now, const LinkProgress& progress, c
     period_min_delay_ = context.queue_delay;
   }
   measure_path(now, progress, context);
+  // A path without a demand has no queue of its own. Without this, a failover would start with a probe of its route.
+  if (context.demand == DataRate{}) foreign_delay_ = get_usual_delay();
   if (probe_) continue_probe(now, progress, context);
   const Duration own_delay = context.queue_delay - foreign_delay_;
   // A site would take a longer route for its own queue.

@@ -103,6 +103,15 @@ TEST_F(CreditTest, ALimitExpiresIfTheReportsAreCut) {
   EXPECT_GT(run_for(1s).send_rate, kDemand * 1.14);
 }
 
+TEST(CreditIssuerTest, ARouteThatGrewWhileThePathWasIdleLimitsNoFailover) {
+  CreditIssuer issuer;
+  Instant now{1h};
+  for (int index = 0; index < 10; ++index, now += 1s)
+    issuer.receive_progress(now, {.send_time = now}, {index == 0 ? 0ms : 185ms, kDelay, {}, 0s});
+  issuer.receive_progress(now, {.send_time = now, .sent_bytes = 100'000}, {190ms, kDelay, kDemand, kDelay / 2});
+  EXPECT_FALSE(issuer.get_credit());
+}
+
 TEST(CreditAccountTest, AnyCreditHasAReadyTimeUpToItsExpiry) {
   const Instant now{1h};
   for (const Instant start_time : {kLongAgo, now, kNever}) {
