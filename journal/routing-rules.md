@@ -15,7 +15,7 @@ for each feed, in relays and subscribers alike.
 | Invariant | How it holds |
 |---|---|
 | While a feed is on time, each missing packet is assigned to one link | A request names a range of slots. A move splits the range: the old link keeps what it will have sent when the new one starts, unless it is failing. A wrong choice therefore costs no second copy of the feed |
-| A late feed does not depend on one more guess | A feed is *late* once its oldest missing packet has lost two fifths of the usual margin. Until it is on time again, it also pulls from the next best source, a *hedge*, and from one more for each further fifth. The hedges' own data tests them. They need spare capacity and time to answer. A subscriber hedges only against a known fault. A relay that has just opened the feed first gives its chain one round trip |
+| A late feed does not depend on one more guess | A feed is *late* once its oldest missing packet has lost two fifths of the usual margin. Until it is on time again, it also pulls from the next best source, a *hedge*, and from one more for each further fifth. The hedges' own data tests them. They need spare capacity, which a link with a queue does not have, and time to answer. A subscriber hedges only against a known fault. A relay that has just opened the feed first gives its chain one round trip |
 | A node blames only its own link | A link fails if it is silent, delivers less than the feed's rate while packets wait at the sender, leaves holes that the sender could fill, or loses clearly more than 5%. What the upstream lacks too does not count |
 | Searching moves no media | A *query* asks an upstream for its *offer*: the sum of the link penalties from the publisher on, the round trip of that chain, and its gateways. A node that lacks the feed passes the query on |
 | A cut path starts no search | A link is not blamed for the time that its sender needs to change paths. A feed that moves to an idle link starts on a path that its request has arrived on |

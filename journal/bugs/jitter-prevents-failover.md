@@ -14,11 +14,12 @@ Up to that much is deducted from the spread, as a least-squares fit of the arriv
 packets counted as loss, and the surplus of the next one was ignored, so both edges failed in turn without any loss. Packets that turn up late now excuse as many of the next
 deficit (`reorder_filter.h`).
 
-**A third cause is open.** The case still fails in 4 of 20 runs, with 550 to 4,005 packets. Progress messages are ordered by their send times, and an answer to a query can have the
-same one as a regular message. When two such messages swap, the count of sent packets underflows in `LinkReceiver::measure_path`, and the idle edge looks lossy.
+**A third cause** left the case failing in 4 of 20 runs, with 550 to 4,005 packets. Progress messages were ordered by their send times, and an answer to a query can have the
+same one as a regular message. When two such messages swapped, the count of sent packets underflowed in `LinkReceiver::measure_path`, and the idle edge looked lossy.
+Their packet counts now order them.
 
-Commit `13e01f68` orders them by their counts, and has a test. With it 0 of 20 runs failed. It was reverted, because `brief-backbone-cut` then misses 2 to 12 packets with the seed 1000000:
-after the cut, gateways move to a chain through the third region while their hedges load paths of 6 Mbit/s. That miss was not traced further. Of 200 fresh seeds, none failed with the commit, and one without it.
+That fix (`13e01f68`) was first reverted, because `brief-backbone-cut` then missed 2 to 12 packets with the seed 1000000. The seed shows another bug:
+[hedges started on paths that already had a queue](catch-up-fills-shared-last-mile.md). It passes with both fixes.
 
 **Tests.** `TrainMeterJitterTest.JitterFailsNoIdleLinkAndPassesNoChokedOne` and `ReorderFilterTest.*`.
 

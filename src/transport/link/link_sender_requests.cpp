@@ -177,6 +177,8 @@ void LinkSender::apply_request(Instant now, const FeedRequest& request, const Re
   if (!peer.is_node) {
     (*stream)->limit_reserve(std::min(get_one_way_delay(), kMaxClientReserve));
     (*stream)->set_audience(get_audience());
+    // The first report after an outage requests packets that are about to expire, and a batch follows it at once.
+    (*stream)->defer_backlog(now, shortage_.get_shortage_time());
   }
   // Receiving a feed would take its time from the subscriptions that are served.
   if (!is_shed_) scheduler_.extend_demand(now, (*stream)->get_output(), (*stream)->get_demand());

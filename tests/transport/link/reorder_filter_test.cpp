@@ -30,6 +30,21 @@ TEST(ReorderFilterTest, ALinkThatOnlyReordersIsNeitherSuspectNorFailing) {
   EXPECT_TRUE(measure_link(true).is_failing);
 }
 
+TEST(ReorderFilterTest, SwappedProgressMessagesWithOneSendTimeAreNoLoss) {
+  TestRelay relay;
+  for (uint64_t index = 0; index < 40; ++index) {
+    LinkProgress progress = relay.make_progress();
+    for (const uint64_t number : index % 2 == 0 ? std::array{1U, 2U} : std::array{2U, 1U}) {
+      progress.sent_count = 2 * index + number;
+      relay.receive_progress(progress);
+    }
+    relay.run_for(20ms);
+  }
+  const SourceState state = relay.upstream.get_state(relay.now, relay.feed);
+  EXPECT_EQ(state.lossy_probe_count, 0);
+  EXPECT_FALSE(state.is_suspect || state.is_failing);
+}
+
 TEST(ReorderFilterTest, DuplicatesExcuseNoLaterLoss) {
   ReorderFilter filter;
   const Instant now{1h};
