@@ -232,6 +232,18 @@ def test_the_node_table_has_pages(browser, network):
     assert len({*first_names, *read_texts(browser, "#nodes td:first-child")}) == 40
 
 
+def test_a_change_of_load_moves_no_node_between_pages(browser, network):
+    view = create_large_view()
+    show_view(browser, network, view)
+    browser.find_element(By.CSS_SELECTOR, "#node-pager [data-step='1']").click()
+    names = read_texts(browser, "#nodes td:first-child")
+    next(node for node in view["nodes"] if node["name"] == names[-1]).update(state="unreachable", problem="changed")
+    view["nodes"].append({**view["nodes"][0], "name": "added-node"})
+    replace_view(browser, view)
+    wait_until(lambda: "of 1,001" in read_texts(browser, "#node-pager")[0], "the new view is shown")
+    assert read_texts(browser, "#nodes td:first-child") == names
+
+
 def test_the_map_tells_similar_region_names_apart(browser, network):
     view = {**create_large_view(), "paths": []}
     for region, name in zip(view["regions"], ["north-america-east", "north-america-west", "x" * 60 + "-end"]):
@@ -279,7 +291,6 @@ def test_shows_markup_as_text(browser, network):
     assert read_texts(browser, "#injected") == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the headline, which names an awaited feed, does not wrap")
 def test_a_long_feed_name_fits_a_phone(browser, network):
     set_screen_width(browser, 360)
     view = create_large_view()

@@ -114,12 +114,23 @@ function compareNodes(left, right) {
   );
 }
 
+// By name: each node's index when the first page was last shown.
+let nodeRanks = new Map();
+
+// Later pages keep the order of the first one, or a change of load would move nodes onto a page that has been read.
+function sortNodes(nodes, pager) {
+  nodes.sort(compareNodes);
+  if (pager.offset === 0) nodeRanks = new Map(nodes.map((node, index) => [node.name, index]));
+  const getRank = (node) => nodeRanks.get(node.name) ?? nodeRanks.size;
+  return nodes.sort((left, right) => getRank(left) - getRank(right));
+}
+
 export const createNodePager = (onChange) => new Pager("node-pager", NODE_PAGE_SIZE, onChange);
 
 export function renderNodes(view, matchesFilter, pager) {
   const matches = view.nodes.filter((node) => matchesFilter(node.name, node.role, node.region, node.state));
   pager.limitOffset(matches.length);
-  const page = matches.sort(compareNodes).slice(pager.offset, pager.offset + NODE_PAGE_SIZE);
+  const page = sortNodes(matches, pager).slice(pager.offset, pager.offset + NODE_PAGE_SIZE);
   const titles = [
     "Node",
     "Role",
