@@ -186,7 +186,7 @@ json create_delivery_report(const NetworkConfig& config, std::span<const Record>
     Totals totals;
     const std::vector<Interval> timeline = attribution.build_timeline({first, last});
     add_timeline(timeline, query, totals, gaps, unknown_periods);
-    if (find_final_time({first, last}, timeline, now) < query.to)
+    if (find_final_time(attribution.get_events(), {first, last}, timeline, now) < query.to)
       provisional_feeds[first->series.client].insert(first->subject);
     if (totals.subscription_count > 0) totals_by_client[first->series.client][first->subject].add_totals(totals);
   }

@@ -138,14 +138,21 @@ void FeedRecorder::record_segments(const ClockReading& time, const std::string& 
     if (time.now - segment.first_time > kMaxActivityAge) continue;
     Record record = writer_.create_event(EventKind::kAirSegment, feed, time.to_wall_time(segment.first_time));
     record.series.id = mix_bits(mix_bits(static_cast<uint64_t>(segment.epoch)) + segment.range.begin);
-    if (const auto held = ledger_.find_record(record.get_key())) record.start = held->start;
+    const auto held = ledger_.find_record(record.get_key());
+    if (held != nullptr) record.start = held->start;
+    // Where no segment covers a failure, no packet counts as published. So that part cannot wait for a checkpoint.
+    const bool covers_failure = held != nullptr && held->get_end() <= histories_[feed].failure_end;
     const bool is_growing = &segment == &input.activity.segments.back() && input.state == PublisherState::kSending &&
                             !input.activity.end_time;
     record.status = is_growing ? RecordStatus::kOpen : RecordStatus::kAbandoned;
     record.duration = segment.duration;
     record.start_anchor = {{segment.epoch, segment.range.begin}, segment.first_timestamp};
     record.position = {segment.epoch, segment.range.end};
-    writer_.write_version(record);
+    if (covers_failure) {
+      ledger_.merge(record);
+    } else {
+      writer_.write_version(record);
+    }
   }
 }
 

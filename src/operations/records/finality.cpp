@@ -18,21 +18,30 @@ bool may_continue(const Record& last, const Interval& last_interval, WallTime no
 // The first record to which a later span can assign missed packets: those of a blackout are counted only at its end.
 const Record* find_first_uncounted_record(std::span<const Record> series) {
   size_t index = series.size() - 1;
-  while (index > 0 && series[index].state != DeliveryState::kDelivering && series[index].gap_packets == 0) --index;
+  // The count of the last record can grow, and it is divided among all of them.
+  const auto is_counted = [&] { return series[index].gap_packets > 0 && index + 1 < series.size(); };
+  while (index > 0 && series[index].state != DeliveryState::kDelivering && !is_counted()) --index;
   return &series[index];
 }
 
 // True if a publisher that is out of contact may yet tell what it sent, or that it had ended the feed.
-bool awaits_publisher(const Finding& finding) {
-  const Event* event = finding.event;
-  return event != nullptr && event->end == kOngoing &&
-         (event->kind == EventKind::kPublisherLost || event->kind == EventKind::kVenueUnreachable ||
-          event->kind == EventKind::kStandbyLost);
+bool awaits_publisher(const EventIndex& events, const Event* event) {
+  while (event != nullptr &&
+         (event->kind == EventKind::kPublisherLost || event->kind == EventKind::kVenueUnreachable)) {
+    if (event->end == kOngoing) return true;
+    // The publisher stays out of contact if its ingests fail or return meanwhile.
+    const EventKind next_kind =
+        event->kind == EventKind::kPublisherLost ? EventKind::kVenueUnreachable : EventKind::kPublisherLost;
+    const std::span<const Event> next = events.find_events(next_kind, event->subject, event->end, event->end + 1ns);
+    event = next.empty() ? nullptr : &next.front();
+  }
+  return event != nullptr && event->kind == EventKind::kStandbyLost && event->end == kOngoing;
 }
 
 }  // namespace
 
-WallTime find_final_time(std::span<const Record> series, std::span<const Interval> timeline, WallTime now) {
+WallTime find_final_time(const EventIndex& events, std::span<const Record> series, std::span<const Interval> timeline,
+                         WallTime now) {
   const bool is_continued = may_continue(series.back(), timeline.back(), now);
   WallTime time = is_continued ? series.back().start : kOngoing;
   const Record* first_uncounted = find_first_uncounted_record(series);
@@ -47,7 +56,7 @@ WallTime find_final_time(std::span<const Record> series, std::span<const Interva
         is_continued && is_gap_interval && interval.may_have_packets && interval.record >= first_uncounted;
     const bool awaits_events = is_gap_interval && now < interval.start + kDetectionTime;
     const bool awaits_account = now < interval.end + kMaxAccountDelay &&
-                                (awaits_publisher(interval.finding) || is_incomplete(*interval.record));
+                                (awaits_publisher(events, interval.finding.event) || is_incomplete(*interval.record));
     if (awaits_count || awaits_events || awaits_account) time = std::min(time, interval.start);
     // A publisher that reaches no node may have begun a match.
     const Event* event = interval.finding.event;

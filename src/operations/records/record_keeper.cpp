@@ -294,6 +294,7 @@ void RecordKeeper::review_gateway(const ClockReading& time, std::span<const Link
   events_.review(time, *config_, links, is_leader);
   splits_.skip_needless_split(ledger_, self_.region, time.wall_time);
   subscriptions_.set_split_time(splits_.update_split_time(time.wall_time));
+  if (catch_up_time_ > resume_time_) subscriptions_.end_deferral();
   subscriptions_.review(time, *config_, is_leader);
   checkpoints_.publish_records(time.wall_time);
   if (catch_up_time_ > resume_time_) {

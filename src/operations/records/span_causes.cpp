@@ -76,7 +76,19 @@ void SpanCauses::add_intervals(const Record& record, Outcome reported, WallTime 
     const bool is_own_time = start == record.start && end == record.get_end();
     const FeedTimeline& feed = feeds_.try_emplace(record.subject, history_, record.subject).first->second;
     const auto span = feed.find_phases(start, end, start_anchor, is_own_time ? record.end_anchor : std::nullopt);
-    for (const Phase& phase : span.phases) add_phase(record, reported, start, phase, span.slot_offset, timeline);
+    const Phase* previous = nullptr;
+    for (const Phase& phase : span.phases) {
+      const size_t index = timeline.size();
+      add_phase(record, reported, start, phase, span.slot_offset, timeline);
+      // A growing segment ends at its last checkpoint. Counts are rounded for each interval, so that end is no
+      // boundary.
+      if (previous != nullptr && previous->kind == Kind::kAir && phase.kind == Kind::kUnrecorded &&
+          timeline[index - 1].finding == timeline[index].finding) {
+        timeline[index - 1].end = timeline[index].end;
+        timeline.erase(timeline.begin() + static_cast<ptrdiff_t>(index));
+      }
+      previous = &phase;
+    }
   } else {
     timeline.push_back(
         {start, end, {reported, nullptr, reported == Outcome::kIndeterminate ? &record : nullptr}, &record});

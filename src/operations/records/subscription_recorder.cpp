@@ -16,6 +16,9 @@ constexpr Duration kReplicationTime = 1500ms;
 constexpr Duration kCheckpointSpacing = 50ms;
 // A larger difference is a step of this node's clock, or drift of the subscriber's.
 constexpr Duration kMaxClockDifference = 2s;
+// A gateway that has started copies its peers' ledgers within this time, unless a peer is down or has a long history.
+constexpr Duration kMaxDeferralTime = 3s;
+constexpr size_t kMaxDeferredReportCount = 50'000;
 constexpr Duration kMaxAge = 10 * 365 * 24h;
 // An SRT connection whose receiver has another one counts as ended after this silence.
 constexpr Duration kDuplicateTimeout = 8s;
@@ -43,6 +46,12 @@ bool needs_confirmation(DeliveryState state) {
          state == DeliveryState::kLastMile;
 }
 
+// The earlier date of a span prevails, so this gateway's own `estimate` could change totals that are already final.
+WallTime select_acceptance_time(std::optional<WallTime> previous, WallTime estimate, std::optional<WallTime> recorded) {
+  const WallTime own = previous && abs(estimate - *previous) <= kMaxClockDifference ? *previous : estimate;
+  return recorded && abs(*recorded - own) <= kMaxClockDifference ? *recorded : own;
+}
+
 bool is_valid_report(const DeliveryReport& report) {
   return !report.spans.empty() && report.age <= kMaxAge &&
          std::ranges::all_of(report.spans, [&](const DeliverySpan& span) {
@@ -61,12 +70,33 @@ void SubscriptionRecorder::receive_batch(const ClockReading& time, const Network
     const auto report = decode_message<DeliveryReport>(forwarded.message);
     if (!report || (!publishes_all && extend_record(time.now, forwarded, *report))) continue;
     if (!is_valid_report(*report)) continue;
+    if (must_defer(time.now, forwarded, *report)) {
+      deferred_reports_.push_back({time.now, edge, forwarded, publishes_all});
+      continue;
+    }
     const FeedPresence presence = find_feed(time, config, report->feed);
     if (presence == FeedPresence::kPresent) {
       record_report(time, config.delay, edge, forwarded, *report, publishes_all);
     } else if (presence == FeedPresence::kRemoved) {
       record_last_releases(time, config.delay, edge, forwarded, *report, publishes_all);
     }
+  }
+}
+
+bool SubscriptionRecorder::must_defer(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report) {
+  if (now >= deferral_end_ || deferred_reports_.size() == kMaxDeferredReportCount ||
+      (report.spans.size() == 1 && !report.is_final) ||
+      find_recorded_acceptance_time({forwarded.client, report.subscription_id}, report)) {
+    return false;
+  }
+  deferral_end_ = std::min(deferral_end_, now + kMaxDeferralTime);
+  return true;
+}
+
+void SubscriptionRecorder::receive_deferred_reports(const ClockReading& time, const NetworkConfig& config) {
+  for (DeferredReport& deferred : std::exchange(deferred_reports_, {})) {
+    deferred.forwarded.wait += time.now - deferred.arrival_time;
+    receive_batch(time, config, deferred.edge, {{std::move(deferred.forwarded)}}, deferred.publishes_all);
   }
 }
 
@@ -178,6 +208,19 @@ WallTime SubscriptionRecorder::find_acceptance_time(WallTime report_time, Durati
   return report_time - report.age + std::clamp<Duration>(report.release_lead.value_or(0s), 0s, delay);
 }
 
+// The acceptance time from which the ledger's finished spans around `report` are dated, if it has one of them.
+std::optional<WallTime> SubscriptionRecorder::find_recorded_acceptance_time(const SeriesKey& series,
+                                                                            const DeliveryReport& report) const {
+  for (const DeliverySpan& span : report.spans) {
+    const auto held = ledger_.find_record({series, span.index});
+    if (held != nullptr && held->status >= RecordStatus::kClosed) return held->start - span.start;
+  }
+  const DeliverySpan& first = report.spans.front();
+  const auto previous = first.index > 0 ? ledger_.find_record({series, first.index - 1}) : nullptr;
+  if (previous == nullptr || previous->status != RecordStatus::kClosed) return std::nullopt;
+  return previous->get_end() - first.start;
+}
+
 void SubscriptionRecorder::record_report(const ClockReading& time, Duration delay, const std::string& edge,
                                          const ForwardedReport& forwarded, const DeliveryReport& report,
                                          bool publishes_all) {
@@ -193,9 +236,9 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
   }
   Subscription& subscription = subscriptions_[series];
   if (!subscription.acceptance_time) subscription.checkpoint_time = time.now;
-  const WallTime acceptance_time = find_acceptance_time(time.wall_time - forwarded.wait, delay, series, report);
-  if (!subscription.acceptance_time || abs(acceptance_time - *subscription.acceptance_time) > kMaxClockDifference)
-    subscription.acceptance_time = acceptance_time;
+  const WallTime estimate = find_acceptance_time(time.wall_time - forwarded.wait, delay, series, report);
+  subscription.acceptance_time =
+      select_acceptance_time(subscription.acceptance_time, estimate, find_recorded_acceptance_time(series, report));
   subscription.edge = edge;
   subscription.peer = forwarded.peer;
   if (subscription.record == nullptr || subscription.record->status == RecordStatus::kSilent)
@@ -229,7 +272,11 @@ void SubscriptionRecorder::record_report(const ClockReading& time, Duration dela
                   .reason = span.reason,
                   .receiver_id = report.release_lead ? report.host_id : 0};
     record.is_confirmed = is_confirmed(time, delay, edge, span, record);
-    if (is_within_edge_shortage(time, delay, record)) record.state = DeliveryState::kNetwork;
+    if (is_within_edge_shortage(time, delay, record)) {
+      record.state = DeliveryState::kNetwork;
+      // Record::hash_version omits the state, so only the longer duration makes this a new version for every peer.
+      record.duration += 1ns;
+    }
     if (status == RecordStatus::kFinal && report.is_interrupted) {
       const auto get_offset = [&](WallTime end) {
         return std::clamp<Duration>(end - record.get_end(), 0s, kMaxSilence);
@@ -283,6 +330,7 @@ void SubscriptionRecorder::apply_changes(Instant now) {
 
 void SubscriptionRecorder::review(const ClockReading& time, const NetworkConfig& config, bool is_leader) {
   is_leader_ = is_leader;
+  if (time.now >= deferral_end_) receive_deferred_reports(time, config);
   apply_changes(time.now);
   quota_.expire(time.now);
   shortages_.expire(time.now);

@@ -42,6 +42,9 @@ class SubscriptionRecorder {
   }
   // Call it several times a second. Only the region's leader marks silence.
   void review(const ClockReading& time, const NetworkConfig& config, bool is_leader);
+  // Call it once the ledger has been copied from the peers. Until then, or for kMaxDeferralTime, the reports with
+  // finished spans wait, because a peer may have dated those.
+  void end_deferral() { deferral_end_ = kLongAgo; }
   // True if an open subscription is known only from other nodes' records.
   bool has_unheard_subscription() const;
   // This node could not have received reports until now.
@@ -67,6 +70,12 @@ class SubscriptionRecorder {
     std::optional<Instant> rejection_time;  // When its rights ended, by its edge or by its certificate.
     bool is_replacement = false;            // It has ended the silence of an earlier subscription.
   };
+  struct DeferredReport {
+    Instant arrival_time;
+    std::string edge;
+    ForwardedReport forwarded;
+    bool publishes_all = false;
+  };
   struct Silence {
     WallTime end;
     std::optional<WallTime> uncovered_end{};
@@ -78,7 +87,10 @@ class SubscriptionRecorder {
   Silence find_silence(WallTime now, const SeriesKey& series, const DeliveryReport& report) const;
   WallTime find_acceptance_time(WallTime report_time, Duration delay, const SeriesKey& series,
                                 const DeliveryReport& report) const;
+  std::optional<WallTime> find_recorded_acceptance_time(const SeriesKey& series, const DeliveryReport& report) const;
   FeedPresence find_feed(const ClockReading& time, const NetworkConfig& config, const std::string& feed) const;
+  bool must_defer(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
+  void receive_deferred_reports(const ClockReading& time, const NetworkConfig& config);
   bool is_checkpoint_due(Instant now, const Subscription& subscription) const;
   bool extend_record(Instant now, const ForwardedReport& forwarded, const DeliveryReport& report);
   bool is_confirmed(const ClockReading& time, Duration delay, const std::string& edge, const DeliverySpan& span,
@@ -110,6 +122,8 @@ class SubscriptionRecorder {
   uint64_t applied_change_ = 0;
   std::set<std::tuple<std::string, std::string, PeerId>>
       rejected_clients_;  // With their connections, since the last review.
+  std::vector<DeferredReport> deferred_reports_;
+  Instant deferral_end_ = kNever;  // kNever before the first deferral.
   RecordQuota quota_;
   ShortageLog shortages_;
   Instant listen_time_ = kLongAgo;

@@ -26,6 +26,13 @@ class FinalTotalsTest : public DeliveryRecordsTest {
     run_for(5s);
     return {.to = end, .client = "far", .needs_final_totals = true};
   }
+  DeliveryReport send_final_report(Subscriber& subscriber) {
+    subscriber.is_reporting = false;
+    DeliveryReport report{subscriber.id, "feed", now_ - subscriber.acceptance_time, true, subscriber.closed_spans};
+    report.spans.push_back(create_current_span(subscriber));
+    forward_report(subscriber, encode_message(report));
+    return report;
+  }
   json get_totals(const RecordQuery& query) { return create_report(query)["clients"][0]; }
   json get_later_totals(const RecordQuery& query, Duration delay) {
     const std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_records(query);
@@ -77,6 +84,113 @@ TEST_F(FinalTotalsTest, AClosedSpanOfABlackoutIsProvisionalUntilTheBlackoutEnds)
   start_span(subscribers_[1], DeliveryState::kDelivering);
   run_for(5s);
   EXPECT_FALSE(get_totals(query)["provisional"]);
+}
+
+TEST_F(FinalTotalsTest, ABlackoutIsProvisionalWhileItsCountOfPacketsGrows) {
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(5s);
+  const RecordQuery query = end_period();
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(5s);
+  DeliverySpan span = create_current_span(subscribers_[1]);
+  span.gap_packets = 10;
+  span.gap_lead = 10s;
+  forward_report(subscribers_[1], encode_message(DeliveryReport{subscribers_[1].id, "feed", span.end, false, {span}}));
+  subscribers_[1].is_reporting = false;
+  run_for(1s);
+  EXPECT_GT(get_totals(query)["gap_packets"], 0);
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+}
+
+// The report with which the gateways first dated the subscription had the longer transit.
+TEST_F(FinalTotalsTest, ARestartedGatewayKeepsTheDatesOfFinishedSpans) {
+  const RecordQuery query = end_period();
+  Subscriber& subscriber = subscribers_[1];
+  DeliveryReport report = send_final_report(subscriber);
+  run_for(5s);
+  const json totals = get_totals(query);
+  EXPECT_FALSE(totals["provisional"]);
+
+  start_node("b-gateway-1");
+  report.age = now_ - subscriber.acceptance_time + 100ms;
+  forward_report(subscriber, encode_message(report));
+  run_for(10s);
+  EXPECT_EQ(get_totals(query), totals);
+}
+
+TEST_F(FinalTotalsTest, ALostPublisherKeepsItsGapProvisionalWhenItsIngestFailsToo) {
+  publishers_[0].state = PublisherState::kLost;
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(2s);
+  const RecordQuery query = end_period();
+  send_final_report(subscribers_[1]);
+  keepers_.erase("a-ingest");
+  run_for(10s);
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+}
+
+TEST_F(FinalTotalsTest, TheCheckpointOfAnAirSegmentChangesNoShareOfAGap) {
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(10s);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  subscribers_[1].closed_spans.back().gap_packets = 7;
+  run_for(5s);
+  const RecordQuery query{.to = get_time().wall_time - 8s, .client = "far"};
+  std::vector<Record> records = keepers_.at("a-gateway-0").get_ledger().select_records(query);
+  const auto count_gap_packets = [&] {
+    return create_delivery_report(*config_, records, query, get_time().wall_time)["clients"][0]["gap_packets"];
+  };
+  const json expected_count = count_gap_packets();
+  Record& segment = *std::ranges::find(records, EventKind::kAirSegment, &Record::event);
+  for (; segment.duration > 1s; segment.duration -= 1s) EXPECT_EQ(count_gap_packets(), expected_count);
+}
+
+TEST_F(FinalTotalsTest, OtherRegionsLearnAtOnceWhatAnUnreachableVenueHasPublished) {
+  viewer_ = "b-gateway-0";
+  is_cut_ = [](const std::string& sender, const std::string&) { return sender == "a-ingest"; };
+  run_for(8s);
+  is_cut_ = [](auto&, auto&) { return false; };
+  const WallTime return_time = get_time().wall_time;
+  run_for(3s);
+  const std::vector<Record> records = keepers_.at(viewer_).get_ledger().select_records({});
+  EXPECT_GE(EventIndex(records).find_segments("feed").back().end, return_time);
+}
+
+// Known issue. After an outage of its links, an edge can forward a final report before it repeats its shortage.
+TEST_F(FinalTotalsTest, AnEdgesLateAccountOfItsShortageChangesNoFinalTotals) {
+  Subscriber& subscriber = subscribers_[1];
+  subscriber.has_edge_shortage = false;
+  start_span(subscriber, DeliveryState::kNetwork);
+  run_for(2s);
+  const DeliveryReport report = send_final_report(subscriber);
+  const RecordQuery query = end_period();
+  const json totals = get_totals(query);
+  messages_.push_back(
+      {"b-edge", "b-gateway-0", encode_message(EdgeShortages{now_, {{hash_feed_name("feed"), now_ - 10s, now_}}})});
+  forward_report(subscriber, encode_message(report));
+  run_for(2s);
+  const bool is_unchanged = totals["provisional"] || totals == get_totals(query);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unchanged), "is_unchanged");
+}
+
+// Peers exchange only the periods whose digests differ.
+TEST_F(FinalTotalsTest, ASpanThatAnEdgesShortageExplainsLaterIsAnotherVersion) {
+  Subscriber& subscriber = subscribers_[1];
+  start_span(subscriber, DeliveryState::kLastMile);
+  run_for(1s);
+  start_span(subscriber, DeliveryState::kDelivering);
+  run_for(2s);
+  const Ledger& ledger = keepers_.at("b-gateway-0").get_ledger();
+  const RecordKey key{{"far", subscriber.id}, subscriber.closed_spans.back().index};
+  const Record first_version = *ledger.find_record(key);
+  ASSERT_EQ(first_version.state, DeliveryState::kLastMile);
+
+  messages_.push_back(
+      {"b-edge", "b-gateway-0", encode_message(EdgeShortages{now_, {{ShortagePeriod::kAllFeeds, now_ - 10s, now_}}})});
+  run_for(2s);
+  ASSERT_EQ(ledger.find_record(key)->state, DeliveryState::kNetwork);
+  EXPECT_NE(ledger.find_record(key)->hash_version(), first_version.hash_version());
 }
 
 TEST_F(FinalTotalsTest, TheWaitAfterAMatchIsFinalAndTheNextMatchLeavesItUnchanged) {
