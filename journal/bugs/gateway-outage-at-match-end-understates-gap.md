@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**Left.** An ingest that has never pulled the epoch does not know its first sequence number, and announces nothing. That affects a match that lies wholly within the outage, and gateways that return only to such an ingest (from reading).
+**An ingest that has never pulled the epoch** did not know its first sequence number, and announced nothing. It now takes that from the publisher's air segments, and adds the epoch to the history. A subscriber read the history only
+when a successor began. It now reports the rest of its current epoch at once, and wholly missed epochs at the latest when it ends.
+Tests: `AnEpochThatNoGatewayHasPulledIsInTheHistory`, `ReportsTheEndOfAnEpochThatOnlyTheHistoryHas` and `FinishReportsAMissedEpochThatNoOtherFollows`. On real processes, `match_ends_while_gateways_are_down.py` had no gap before, and now has one up to packet 455 of 455.
+
+**Left.** A request has the newest three segments, so a wholly missed match with more pauses, or of over 45 minutes, has too short a range.

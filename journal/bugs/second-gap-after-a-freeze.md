@@ -13,6 +13,6 @@ was wrong.
 
 **Fix.** A gap that goes on at the end of such a report is `ongoing`. A report with `--to` is unchanged. No cost.
 
-**Test.** `AGapThatEndsWhileTheReportWaitsForRecordsIsOngoing`. The end-to-end test is unchanged.
+**Test.** `AGapThatEndsWhileTheReportWaitsForRecordsIsOngoing`. The end-to-end test is unchanged, and has since passed in one run on a busy host.
 
 **Another failure of that run** was a race in `test_an_output_whose_receiver_leaves_is_an_outage`. It read the site's `/health`, a periodic sample, once, just after the gateway had shown the outage. It now waits for up to 1 s.

@@ -8,4 +8,9 @@
 
 **Tests.** `ReportsItsGapWhenTheFeedHasEndedMeanwhile` and `ReportsItsGapAfterAStreamThatBeganWithAGap`.
 
-**Still open.** A subscriber that exits in a blackout, or is suspended from one until it exits, has not heard which sequence numbers exist. It has reported `signal_lost`, and no range. The checker calls those packets unreported: 13 subscriptions in place of 52 in one seed of `stall-on-shared-host`. A subscription whose edge has never had its feed reports no `signal_lost` either.
+**A subscription that ends in a blackout, or in a suspension,** has not heard which sequence numbers exist, and in a blackout nothing can tell it. It now reports the open range as `tail_unknown`, with the first packet that is neither
+released nor reported. A `gap` without `last_sequence` would break existing readers. The end of a match looks like a blackout, so an exit after one has that event too. Test: `FinishNamesTheFirstPacketOfABlackoutOnly`.
+This signals the doubt and does not count the packets. For a suspension, the edge or a gateway could send the epoch's end, but only as a lower bound, and only if it carries the feed or has a recent checkpoint. That was not built.
+The lab's checker still calls those packets unreported: 13 subscriptions in one seed of `stall-on-shared-host`.
+
+**Still open.** A subscription whose edge has never had its feed reports no `signal_lost`. Its edge's offer is the same as for a feed that is off air.

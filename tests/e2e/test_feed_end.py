@@ -188,6 +188,9 @@ def test_the_next_run_sends_the_report_of_a_subscriber_that_exited_while_cut_off
     assert network.stop_process("site") == 0
     assert len(list(network.directory.glob("site.toml.*.report"))) == 1
     first_size = output_path.stat().st_size
+    ends = [read_events(events_path, "delivery_record")[-1]["last_packet"]["sequence"]]
+    ends += [gap["last_sequence"] for gap in read_events(events_path, "gap")]
+    assert [event["first_sequence"] for event in read_events(events_path, "tail_unknown")] == [max(ends) + 1]
 
     network.start_nodes(*edges)
     network.start_process("site", *command)

@@ -151,6 +151,9 @@ void FeedReceiver::wait_for_acceptance() {
 }
 
 void FeedReceiver::end_feed() {
+  subscriber_.stop(read_monotonic_clock());
+  // The first iteration does not wait, because it sets the subscriber's deadline.
+  for (Instant deadline = kLongAgo; subscriber_.is_stopping(); deadline = kNever) loop_.run_once(deadline);
   subscriber_.close();
   subscriber_.poll(read_monotonic_clock());
   delivery_poller_.reset();
@@ -283,6 +286,10 @@ void FeedReceiver::on_release(Instant now, Instant deadline, std::span<const Pac
 void FeedReceiver::on_gap(Instant now, EpochId epoch, SequenceRange range) {
   if (awaits_first_release_ && epoch_) enter_epoch(now, epoch);
   for_each_delivery(false, [&](Delivery& delivery) { delivery.on_gap(now, epoch, range); });
+}
+
+void FeedReceiver::on_unknown_tail(Instant now, StreamPosition position) {
+  for_each_delivery(false, [&](Delivery& delivery) { delivery.report_unknown_tail(now, position); });
 }
 
 void FeedReceiver::on_late_packet(Duration lateness) {

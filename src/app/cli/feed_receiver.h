@@ -132,6 +132,7 @@ class FeedReceiver final : private SubscriberListener {
   void write_released_packets(Instant now) override { poll_outputs(now); }
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
+  void on_unknown_tail(Instant now, StreamPosition position) override;
   void on_late_packet(Duration lateness) override;
   void on_epoch_join(JoinFlags flags) override;
   void on_epoch_changed(Instant now, EpochId epoch) override;

@@ -59,8 +59,22 @@ Instant ReleaseBuffer::poll(Instant now) {
   Instant deadline = release_stream(now);
   const Epoch* epoch = find_current_epoch();
   if (epoch != nullptr) deadline = std::min(deadline, report_lost_tail(now, *epoch));
+  if (current_ && last_slot_ < now) report_ended_epoch(now);
   deadline_ = std::min(deadline, current_ ? signal_.poll(now, epoch, current_->next) : signal_.poll_before_start(now));
   return deadline_;
+}
+
+std::optional<StreamPosition> ReleaseBuffer::finish(Instant now) {
+  if (!current_) return std::nullopt;
+  if (last_slot_ < now) {
+    enter_skipped_epochs(now, {.last_slot = now - kMaxReleaseLateness});
+    report_ended_epoch(now);
+  }
+  if (const Epoch* epoch = find_current_epoch()) {
+    const bool is_source_idle = epoch->get_info().published_end <= current_->next && epoch->get_last_slot() >= now;
+    if (is_source_idle || epoch->get_ring().find(current_->next) != nullptr) return std::nullopt;
+  }
+  return StreamPosition{current_->epoch, current_->next};
 }
 
 void ReleaseBuffer::prefetch_packets() const {
@@ -296,6 +310,16 @@ Instant ReleaseBuffer::report_lost_tail(Instant now, const Epoch& epoch) {
     report_gap(now, held < epoch.get_ring().get_span().end ? std::min(held, checkpoint.end) : checkpoint.end);
   }
   return kNever;
+}
+
+// If no relay carried the end of the current epoch, only the history has it, and no successor may follow.
+void ReleaseBuffer::report_ended_epoch(Instant now) {
+  if (feed_.history.find_summary(current_->epoch) == nullptr) return;
+  const EpochSummary summary = feed_.find_summary(current_->epoch).value();
+  const Epoch* newest = feed_.find_newest_epoch();
+  // A running successor may have a cut, which leave_epoch applies.
+  if (summary.last_slot + kMaxReleaseLateness < now && (newest == nullptr || newest->get_last_slot() < now))
+    report_gap(now, summary.published.end);
 }
 
 void ReleaseBuffer::report_gap(Instant now, Sequence end) {

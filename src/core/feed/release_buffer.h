@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/stream_position.h"
 #include "core/feed/feed.h"
 #include "core/feed/release_listener.h"
 #include "core/feed/signal_monitor.h"
@@ -30,6 +31,10 @@ class ReleaseBuffer {
 
   // Returns the next deadline.
   Instant poll(Instant now);
+
+  // The last call. Reports the due packets of the epochs that only the feed's history has. Returns the first packet
+  // that is neither released nor reported, unless it is known that none is due.
+  std::optional<StreamPosition> finish(Instant now);
 
   // Starts to load what the next poll reads of the feed into the CPU cache.
   void prefetch_packets() const;
@@ -66,6 +71,7 @@ class ReleaseBuffer {
   bool is_host_late(const Epoch& epoch, const Packet* packet) const;
   void report_late_packets(Instant now, const Epoch& epoch, Sequence begin);
   Instant report_lost_tail(Instant now, const Epoch& epoch);
+  void report_ended_epoch(Instant now);
   void report_gap(Instant now, Sequence end);
 
   Feed& feed_;

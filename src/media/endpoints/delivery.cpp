@@ -105,6 +105,13 @@ void Delivery::report_resumption() {
   events_.write_event("resumed");
 }
 
+void Delivery::report_unknown_tail(Instant now, StreamPosition position) {
+  report_epoch_change(join_flags_);
+  flush_queue(now);
+  events_.write_event("tail_unknown",
+                      {{"epoch", static_cast<uint64_t>(position.epoch)}, {"first_sequence", position.end}});
+}
+
 Instant Delivery::poll(Instant now) {
   write_timely_packets(now);
   if (!queue_.empty() || now >= connection_check_time_) update_connection(now);

@@ -45,6 +45,8 @@ class Delivery final : public ReleaseListener {
   // The edge has suspended the subscription, and has resumed it.
   void report_suspension(Instant now, const std::string& reason);
   void report_resumption();
+  // The subscription has ended without knowing which packets from `position` on were due.
+  void report_unknown_tail(Instant now, StreamPosition position);
 
   // Writes the released packets. Call it after any of the callbacks and at the deadline that it returns.
   Instant poll(Instant now);

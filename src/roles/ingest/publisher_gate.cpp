@@ -93,12 +93,19 @@ class PublisherGate::Session final : public ConnectionHandler {
           gate_.views_.get_succession(request.feed).find_loop_period(reply.predecessor->position.epoch);
   }
 
+  void record_final_packet() {
+    const PredecessorEnd& end = request.final_packet->position;
+    gate_.last_packets_[request.feed] = {end, get_final_time()};
+    const auto first = std::ranges::find(request.activity.segments, end.epoch, &AirSegment::epoch);
+    if (first != request.activity.segments.end()) gate_.epoch_starts_[request.feed] = {end.epoch, first->range.begin};
+  }
+
   // `received` differs from `request` if that has not taken its feed or its epoch.
   void handle_accepted_request(Instant now, PublishRequest& received, PublishReply& reply) {
     // Another ingest may yet make a new publisher the standby, and its epoch must not hide the one to be cut.
     if (request.term.number > 0 && received.feed == request.feed && !is_draining) {
       gate_.views_.record_active(now, received, acceptance_time);
-      if (request.final_packet) gate_.last_packets_[request.feed] = {request.final_packet->position, get_final_time()};
+      if (request.final_packet) record_final_packet();
     }
     // A replaced publisher that goes on running is no longer the feed's source, and has not ended it either.
     if (request.term.number > 0 && received.feed == request.feed &&
@@ -468,6 +475,9 @@ void PublisherGate::record_epoch_end(Instant now, const std::string& feed_name, 
     epoch->merge_info(now, info);
   } else if (known) {
     feed->history.add_summary({end.epoch, {known->published.begin, end.end}, last_slot, false, known->cut});
+  } else if (const auto start = epoch_starts_.find(feed_name);
+             start != epoch_starts_.end() && start->second.epoch == end.epoch && start->second.end < end.end) {
+    feed->history.add_summary({end.epoch, {start->second.end, end.end}, last_slot});
   }
 }
 

@@ -95,6 +95,7 @@ class PublisherGate {
   PublisherClocks clocks_;
   std::map<std::string, RateLimit> rate_limits_;        // By feed, so that reconnecting does not renew the burst.
   std::map<std::string, LastPacket> last_packets_;      // By feed.
+  std::map<std::string, StreamPosition> epoch_starts_;  // By feed: of the last epoch whose publisher has ended it.
   std::map<std::string, PacketQuery> queries_;          // By feed.
   std::map<std::string, PredecessorEnd> drained_ends_;  // By feed.
   std::map<std::string, Departure> departures_;         // Of each feed's last publisher that has left.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/ids.h"
+#include "core/wire/appended_fields.h"
 #include "core/wire/codec.h"
 #include "roles/protocol/certificate_summary.h"
 #include "roles/protocol/span_anchor.h"
@@ -106,10 +107,13 @@ struct DeliveryAcknowledgement {
   uint64_t subscription_id = 0;
   uint32_t end_index = 0;                 // The spans before it are recorded.
   std::optional<uint32_t> split_index{};  // Requests the end of that span, if it is still the current one.
+  // From the relay that has received a final report, and repeats it to the gateways. Release 0.3.0 sends none.
+  bool has_final_report = false;
 
   template <class Visitor>
   void visit_fields(Visitor& visit) {
     visit(peer, subscription_id, end_index, split_index);
+    if (std::is_same_v<Visitor, MessageReader> || has_final_report) visit_appended(visit, has_final_report);
   }
 };
 

@@ -148,7 +148,11 @@ void RelayCore::on_upstream_message(Instant now, Upstream& upstream, Bytes messa
 void RelayCore::dispatch_message(Instant now, std::optional<PeerId> peer, const std::string* node_name, Bytes message) {
   const uint8_t type = message.front();
   if (type == DeliveryReport::kType && peer) {
-    if (!report_forwarder_.add_report(now, *peer, message)) ++invalid_message_count_;
+    if (!report_forwarder_.add_report(now, *peer, message)) {
+      ++invalid_message_count_;
+    } else if (const std::optional<Buffer> acknowledgement = report_forwarder_.acknowledge_final_report(*peer)) {
+      host_.send_on_all_paths(*peer, *acknowledgement);
+    }
   } else if (type == DeliveryAcknowledgement::kType && node_name != nullptr) {
     forward_acknowledgement(message);
   } else if (type >= kFirstTelemetryMessageType && node_name != nullptr) {

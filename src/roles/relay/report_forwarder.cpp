@@ -68,6 +68,14 @@ bool ReportForwarder::add_report(Instant now, PeerId peer, Bytes message) {
   return true;
 }
 
+std::optional<Buffer> ReportForwarder::acknowledge_final_report(PeerId peer) const {
+  const auto client = clients_.find(peer);
+  const auto report =
+      client != clients_.end() ? decode_message<DeliveryReport>(client->second.last_report) : std::nullopt;
+  if (!report || !report->is_final) return std::nullopt;
+  return encode_message(DeliveryAcknowledgement{.subscription_id = report->subscription_id, .has_final_report = true});
+}
+
 void ReportForwarder::add_entry(Instant now, PeerId peer, const Client& client) {
   const size_t entry_bytes = get_entry_bytes(client.name, client.last_report);
   if (batch_bytes_ + entry_bytes > kMaxBatchBytes) flush(now);

@@ -30,6 +30,8 @@ class ReportForwarder {
   // Returns false if `peer` is no client, or `message` is too long for a batch. A client that has just lost its rights
   // counts as one for a single final report.
   bool add_report(Instant now, PeerId peer, Bytes message);
+  // Returns a message for the client `peer` if its last report is final.
+  std::optional<Buffer> acknowledge_final_report(PeerId peer) const;
   Instant poll(Instant now);
 
  private:

@@ -79,7 +79,7 @@ void DeliveryReporter::note_link(Instant now, const FeedSource& link, bool is_cu
 std::optional<Buffer> DeliveryReporter::poll(Instant now) {
   event_time_ = now;
   if (acceptance_time_ == kNever) {
-    acceptance_time_ = working_link_time_ = now;
+    acceptance_time_ = working_link_time_ = acknowledgement_time_ = now;
     current_.edge = edge_;
     keyframe_deadline_ = now + feed_.get_parameters().delay + kStartTimeout;
   }
@@ -108,6 +108,8 @@ std::optional<Buffer> DeliveryReporter::poll(Instant now) {
 bool DeliveryReporter::receive_message(Bytes message) {
   const auto acknowledgement = decode_message<DeliveryAcknowledgement>(message);
   if (!acknowledgement || acknowledgement->subscription_id != subscription_id_) return false;
+  is_final_report_acknowledged_ |= acknowledgement->has_final_report;
+  if (acceptance_time_ != kNever) acknowledgement_time_ = event_time_;
   std::erase_if(closed_, [&](const DeliverySpan& span) { return span.index < acknowledgement->end_index; });
   if (acknowledgement->split_index) split_index_ = acknowledgement->split_index;
   has_news_ |= acknowledgement->end_index == 0 || !closed_.empty();
@@ -174,6 +176,11 @@ std::optional<UnsentReport> DeliveryReporter::create_unsent_report(Instant now, 
 
 bool DeliveryReporter::has_overdue_spans() const {
   return !closed_.empty() && event_time_ - acceptance_time_ - closed_.front().end > kAcknowledgementTimeout;
+}
+
+// A span closes, and is acknowledged, at least every kMaxSpanDuration. Its last record can be that much older.
+bool DeliveryReporter::is_account_expiring(Instant now) const {
+  return acknowledgement_time_ != kNever && now - acknowledgement_time_ > kMaxUnsentSpanAge - 2 * kMaxSpanDuration;
 }
 
 std::optional<Buffer> DeliveryReporter::finish() {

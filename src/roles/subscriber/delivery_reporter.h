@@ -82,6 +82,10 @@ class DeliveryReporter final : public SuspensionListener {
   std::optional<UnsentReport> create_unsent_report(Instant now, WallTime wall_time) const;
   // True if a span has not been acknowledged in the time that working gateways need.
   bool has_overdue_spans() const;
+  // True once no gateway has acknowledged anything for so long that the totals are about to be final.
+  bool is_account_expiring(Instant now) const;
+  // True once a relay has the result of finish.
+  bool is_final_report_acknowledged() const { return is_final_report_acknowledged_; }
   // Returns messages with the unacknowledged spans that the result of finish has no room for. Call it before that.
   std::vector<Buffer> take_backlog();
   // Returns the last message, if the subscription was accepted.
@@ -174,6 +178,8 @@ class DeliveryReporter final : public SuspensionListener {
   bool has_two_failed_edges_ = false;                        // At last_mile_time_.
   bool is_in_last_mile_gap_ = false;
   Instant report_time_ = kLongAgo;
+  Instant acknowledgement_time_ = kNever;  // Of the last one, or of the acceptance.
+  bool is_final_report_acknowledged_ = false;
   bool has_news_ = true;
   std::optional<uint32_t> split_index_;  // Of the span whose end a gateway has last requested.
 

@@ -37,6 +37,9 @@ constexpr Duration kMaxReviewLateness = 10ms;
 constexpr Duration kMoveTimeout = 250ms;
 constexpr int kRestartCount = 3;
 constexpr int kFinalReportCount = 3;
+// The repetitions of a final report outlast a burst of loss, and any interruption of a healthy path.
+constexpr Duration kFinalReportInterval = 100ms;
+constexpr Duration kFinalReportTimeout = 1s;
 // A subscription ends this long before its grant, so that its final report arrives before the edges close.
 constexpr Duration kExpiryLead = 250ms;
 
@@ -113,13 +116,14 @@ class Subscriber::State final : public SubscriberHost {
 
   Instant poll(Instant now) {
     if (is_closed_) return kNever;
+    if (final_report_) return repeat_final_report(now);
     if (now < start_time_) return start_time_;
     // Before any release, because the final report does not count what an output still queues.
     if (acceptance_time_ && is_grant_expiring(now)) {
       end_at_expiry(now);
       return kNever;
     }
-    if (!has_reachable_edge_ && is_window_over(now)) {
+    if (is_account_expiring(now) || (!has_reachable_edge_ && is_window_over(now))) {
       end_window();
       return kNever;
     }
@@ -189,8 +193,24 @@ class Subscriber::State final : public SubscriberHost {
     return reporter_.create_unsent_report(delivery_time_, environment_.get_wall_time(delivery_time_));
   }
 
+  void stop(Instant now) {
+    // Otherwise close stores the report, whether or not it arrives.
+    if (is_closed_ || is_refused_ || !acceptance_time_ || create_interim_report()) return;
+    report_last_gap(poll_time_);
+    unacknowledged_report_ = reporter_.create_unsent_report(delivery_time_, environment_.get_wall_time(delivery_time_));
+    is_refused_ = true;
+    if (std::optional<Buffer> message = send_final_report())
+      final_report_ = {std::move(*message), now + kFinalReportInterval, now + kFinalReportTimeout};
+  }
+
+  bool is_stopping() const { return final_report_ && final_report_->repetition_time != kNever; }
+
   void close() {
-    if (!is_closed_ && !is_refused_) suspension_.report_gap(poll_time_);
+    if (!is_closed_ && !is_refused_) report_last_gap(poll_time_);
+    if (std::optional<UnsentReport> unsent = std::exchange(unacknowledged_report_, std::nullopt);
+        unsent && !reporter_.is_final_report_acknowledged()) {
+      resender_.add_report(std::move(*unsent));
+    }
     if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
     is_closed_ = true;
     send_final_report();
@@ -208,6 +228,12 @@ class Subscriber::State final : public SubscriberHost {
   }
 
  private:
+  struct FinalReport {
+    Buffer message;
+    Instant repetition_time;  // kNever once it is acknowledged, or after `end_time`.
+    Instant end_time;
+  };
+
   struct Peer final : ConnectionHandler {
     Peer(State& owner, PeerId peer_id) : state(owner), id(peer_id) {}
 
@@ -382,12 +408,11 @@ class Subscriber::State final : public SubscriberHost {
 
   void report_verdict(Instant now, const Verdict& verdict) override {
     // The selector then disconnects the edges.
-    if (has_window_ended_) return;
+    if (has_window_ended_ || final_report_) return;
     has_window_ended_ = acceptance_time_ && verdict.decision == Decision::kRefused && !verdict.is_final_refusal();
     if (verdict.is_final_refusal() || has_window_ended_) {
-      is_refused_ = true;
       listener_.write_released_packets(now);
-      suspension_.report_gap(now);
+      if (!std::exchange(is_refused_, true)) report_last_gap(now);
       reporter_.discard_spans_after_rejection();
       send_final_report();
     }
@@ -428,27 +453,52 @@ class Subscriber::State final : public SubscriberHost {
     return period && environment_.get_wall_time(now) >= period->end;
   }
 
+  // After a day of silence the totals are final. The successor has no records until a gateway accepts it.
+  bool is_account_expiring(Instant now) const {
+    return !is_refused_ && !options_.pinned_edge && reporter_.is_account_expiring(now) && get_margin(now) <= 0s;
+  }
+
+  // No packet is released after this call.
+  void report_last_gap(Instant now) {
+    const std::optional<StreamPosition> position = release_buffer_->finish(now);
+    suspension_.report_gap(now);
+    if (position && suspension_.has_started()) listener_.on_unknown_tail(now, *position);
+  }
+
+  Instant repeat_final_report(Instant now) {
+    FinalReport& report = *final_report_;
+    if (reporter_.is_final_report_acknowledged() || now >= report.end_time) report.repetition_time = kNever;
+    if (now >= report.repetition_time) {
+      report.repetition_time = now + kFinalReportInterval;
+      for (const auto& peer : peers_) {
+        if (peer->link) send_message(peer->id, report.message);
+      }
+    }
+    return std::min(report.repetition_time, endpoint_->poll(now));
+  }
+
   void end_window() {
-    suspension_.report_gap(poll_time_);
+    report_last_gap(poll_time_);
     if (std::optional<UnsentReport> unsent = create_interim_report()) resender_.add_report(std::move(*unsent));
     is_refused_ = has_window_ended_ = true;
     send_final_report();
   }
 
-  // Nothing acknowledges it, so every edge gets copies. Without a working edge, the gateways get them too.
-  void send_final_report() {
+  // Only stop repeats it, so every edge gets copies. Without a working edge, the gateways get them too.
+  std::optional<Buffer> send_final_report() {
     const auto is_recipient = [this](const Peer& peer) { return peer.link || !has_reachable_edge_; };
     for (const Buffer& message : reporter_.take_backlog()) {
       for (const auto& peer : peers_) {
         if (is_recipient(*peer)) send_message(peer->id, message);
       }
     }
-    const std::optional<Buffer> report = reporter_.finish();
-    if (!report) return;
+    std::optional<Buffer> report = reporter_.finish();
+    if (!report) return std::nullopt;
     for (const auto& peer : peers_) {
       for (int copy = 0; copy < kFinalReportCount && is_recipient(*peer); ++copy) send_message(peer->id, *report);
     }
     for (int copy = 0; copy < kFinalReportCount; ++copy) endpoint_->send_last_message(*report);
+    return report;
   }
 
   void review(Instant now) {
@@ -694,6 +744,9 @@ class Subscriber::State final : public SubscriberHost {
   std::vector<RangeScheduler::Candidate> candidates_;
   std::pair<std::optional<PeerId>, absl::InlinedVector<PeerId, 2>> sources_;  // As the selector was last told.
   std::optional<Instant> acceptance_time_;
+  // Both are set by stop.
+  std::optional<FinalReport> final_report_;
+  std::optional<UnsentReport> unacknowledged_report_;
   Instant start_time_ = kLongAgo;  // Of the first request.
   Instant endpoint_deadline_ = kLongAgo;
   Instant review_time_ = kLongAgo;
@@ -729,6 +782,8 @@ void Subscriber::start_delivery(Instant now, Duration release_granularity, Early
 }
 void Subscriber::set_rank(size_t rank) { state_->set_rank(rank); }
 const Feed& Subscriber::get_feed() const { return state_->get_feed(); }
+void Subscriber::stop(Instant now) { state_->stop(now); }
+bool Subscriber::is_stopping() const { return state_->is_stopping(); }
 void Subscriber::close() { state_->close(); }
 void Subscriber::replace_gateways(Instant now, std::vector<NodeContact> gateways) {
   replace_ended_state(now);

@@ -20,6 +20,8 @@ class SubscriberListener : public OutputListener {
  public:
   // The subscriber retries by itself, unless the refusal is final. Failover reports nothing.
   virtual void on_verdict(Instant now, const Verdict& verdict) = 0;
+  // The subscription ends, and has not learned which packets from `position` on were due. None of them was released.
+  virtual void on_unknown_tail(Instant /*now*/, StreamPosition /*position*/) {}
   // A final refusal follows, whose report does not count what an output still queues.
   virtual void write_released_packets(Instant /*now*/) {}
 };
@@ -71,7 +73,11 @@ class Subscriber final : public Node {
   const Feed& get_feed() const;
   // What would be lost if the process died now: its spans, if no edge is reachable or no gateway acknowledges them.
   std::optional<UnsentReport> create_interim_report() const;
-  // Tells the edges that the subscription has ended.
+  // Ends the releases, and repeats the final report until a relay acknowledges it, for at most a second. Go on calling
+  // receive and poll while is_stopping, and then call close.
+  void stop(Instant now);
+  bool is_stopping() const;
+  // Tells the edges that the subscription has ended. Without stop, nothing shows whether its final report arrives.
   void close();
   // After close: the earlier reports that are still unacknowledged, and the last interim one.
   const std::vector<UnsentReport>& get_unsent_reports() const;

@@ -31,6 +31,8 @@ class Suspension final : public ReleaseListener {
   void end(Instant first_slot, bool has_margin);
   // From on_suspended to on_resumed.
   bool is_stopped() const { return is_stopped_; }
+  // True from the first release or gap on.
+  bool has_started() const { return has_started_; }
   // True from the first release on, except while it is stopped.
   bool is_delivering() const { return has_released_ && !is_stopped_; }
   // True before the first release and while the signal is lost, unless a suspension has begun.

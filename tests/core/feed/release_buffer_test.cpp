@@ -87,6 +87,34 @@ TEST_F(ReleaseBufferTest, ReportsAGapForThePacketsThatACorrectionOfTheClockMakes
   EXPECT_TRUE(latenesses.empty());
 }
 
+TEST_F(ReleaseBufferTest, ReportsTheEndOfAnEpochThatOnlyTheHistoryHas) {
+  receive(0, 10ms, true);
+  run_until(5s);
+  feed.history.add_summary({kFirstEpoch, {0, 50}, Instant{3s}});
+  run_until(6s);
+  EXPECT_EQ(log, (Log{"1010 packet 0", "1410 lost", "5000 gap 1-49"}));
+}
+
+TEST_F(ReleaseBufferTest, FinishReportsAMissedEpochThatNoOtherFollows) {
+  receive(0, 10ms, true);
+  run_until(5s);
+  feed.history.add_summary({kSecondEpoch, {0, 50}, Instant{4s}});
+  EXPECT_EQ(buffer.finish(now), (StreamPosition{kSecondEpoch, 50}));
+  EXPECT_EQ(log, (Log{"1010 packet 0", "1410 lost", "5000 epoch", "5000 gap 0-49"}));
+}
+
+TEST_F(ReleaseBufferTest, FinishNamesTheFirstPacketOfABlackoutOnly) {
+  receive(0, 10ms, true);
+  receive(1, 500ms);
+  merge_test_heartbeat(feed, kFirstEpoch, 900ms, 2);
+  run_until(1100ms);
+  EXPECT_EQ(buffer.finish(now), std::nullopt);
+  run_until(1800ms);
+  EXPECT_EQ(buffer.finish(now), std::nullopt);
+  run_until(2s);
+  EXPECT_EQ(buffer.finish(now), (StreamPosition{kFirstEpoch, 2}));
+}
+
 TEST_F(ReleaseBufferTest, StartsAtAKeyframeAndReleasesInOrderAtTheSlots) {
   receive(3, 30ms);
   receive(0, 0ms);

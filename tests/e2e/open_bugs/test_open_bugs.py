@@ -29,6 +29,7 @@ BUGS = {
 }
 FIXED_BUGS = [
     "lead_of_earlier_copy_is_lost",
+    "match_ends_while_gateways_are_down",
     "outage_after_window_end_is_billed",
     "replay_with_future_end_is_complete_early",
 ]

@@ -82,6 +82,18 @@ TEST_F(PublisherGateTest, AnEpochThatEndsWhileNoGatewayPullsIncludesItsFinalPack
   EXPECT_EQ(epoch->get_info().heartbeat, request.final_packet->position.timestamp);
 }
 
+TEST_F(PublisherGateTest, AnEpochThatNoGatewayHasPulledIsInTheHistory) {
+  feed_.demand = {};
+  PublishRequest request{"feed", epoch_};
+  request.term.number = 1;
+  request.send_time = now_;
+  request.activity.segments = {{epoch_, {100, 6000}}};
+  request.final_packet = LastPacket{{epoch_, 6000, WallTime{now_.time_since_epoch()}, {}, true}, now_};
+  handler_->on_message(now_, 0, encode_message(request));
+  gate_.poll(now_);
+  EXPECT_EQ(feed_.find_summary(epoch_).value_or(EpochSummary{}).published, (SequenceRange{100, 6000}));
+}
+
 // The grant has started by the ingest's clock. The packets' timestamps reach its start after 1 s.
 class PublisherGateGrantTest : public PublisherGateTest {
  protected:

@@ -201,6 +201,14 @@ TEST_F(DeliveryReporterTest, AStoredReportIsNotSentAfterItsTotalsAreFinal) {
   EXPECT_TRUE(resender.get_reports().empty());
 }
 
+TEST_F(DeliveryReporterTest, TheAccountExpiresBeforeADayWithoutAnAcknowledgement) {
+  EXPECT_TRUE(reporter_.is_account_expiring(now_ + kMaxUnsentSpanAge - kMaxSpanDuration));
+  now_ += 20h;
+  run_for(1s);
+  reporter_.receive_message(encode_message(DeliveryAcknowledgement{{}, kSubscriptionId, 1}));
+  EXPECT_FALSE(reporter_.is_account_expiring(now_ + 23h));
+}
+
 TEST_F(DeliveryReporterTest, ThePausesOfASparseFeedAreNoGaps) {
   run_for(500ms, false);
   merge_test_heartbeat(feed_, kEpoch, now_.time_since_epoch(), 0);
