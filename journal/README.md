@@ -126,6 +126,7 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [Causes only on evidence](evidence-for-causes.md)
 - [When `report` exits with 0](report-completeness.md)
 - [When totals are final](final-totals.md)
+- [Checking `report` against simulated runs](billing-oracle.md)
 - [Copying only the records that a peer lacks](record-digests.md)
 - [The time of `report` with 50,000 subscriptions](report-speed.md)
 - [A gateway's scans of its delivery records](record-scans.md)

@@ -15,6 +15,8 @@ struct SimulationOptions {
   size_t thread_count = 1;
   // Plans with fewer packet deliveries run as one shard, whose LAN is faster than kShardLatency.
   double min_sharded_deliveries = 3.5e7;
+  // Nodes keep delivery records, whose messages change the timing of every seed. See check_billing.
+  bool keeps_records = false;
 };
 
 class SimulatedCluster {

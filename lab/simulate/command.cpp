@@ -7,6 +7,7 @@
 
 #include "archive/protocol/replica_placement.h"
 #include "lab/check/scenario_command.h"
+#include "lab/simulate/billing_check.h"
 #include "lab/simulate/log_context.h"
 #include "lab/simulate/simulation.h"
 #include "lab/simulate/sweep.h"
@@ -31,6 +32,10 @@ Result<> check_memory(const Plan& plan) {
                     installed_bytes / 1e9);
 }
 
+const CLI::Option* add_billing_flag(CLI::App& command) {
+  return command.add_flag("--billing")->description("Check only the delivery records; a seed has further blackouts");
+}
+
 void add_sweep_command(CLI::App& app, int& exit_status) {
   struct Arguments {
     uint64_t first_seed = 0;
@@ -46,10 +51,11 @@ void add_sweep_command(CLI::App& app, int& exit_status) {
       ->check(CLI::Range(1, 1'000'000'000))
       ->capture_default_str();
   command->add_option("--jobs", arguments->job_count, "Simulations at a time")->check(kJobRange)->capture_default_str();
-  command->callback([arguments, &exit_status] {
+  const CLI::Option* billing = add_billing_flag(*command);
+  command->callback([arguments, billing, &exit_status] {
     configure_simulation_logging();
     const std::vector<uint64_t> failed_seeds =
-        sweep_seeds(arguments->first_seed, arguments->seed_count, arguments->job_count);
+        sweep_seeds(arguments->first_seed, arguments->seed_count, arguments->job_count, static_cast<bool>(*billing));
     fmt::print("{} of {} seeds failed{}{}\n", failed_seeds.size(), arguments->seed_count,
                failed_seeds.empty() ? "" : ": ", fmt::join(failed_seeds, " "));
     exit_status = failed_seeds.empty() ? 0 : kExitFailure;
@@ -62,9 +68,11 @@ void add_generate_command(CLI::App& app) {
       command->add_option("SEED", "A seed, as in sweep")->required()->transform(make_seed_validator());
   const CLI::Option* reduce =
       command->add_flag("--reduce")->description("Leave out the events that the seed's failure does not need");
-  command->callback([seed, reduce] {
+  const CLI::Option* billing = add_billing_flag(*command);
+  command->callback([seed, reduce, billing] {
     configure_simulation_logging();
-    fmt::print("{}", (*reduce ? reduce_scenario : generate_scenario)(seed->as<uint64_t>()).get_text());
+    const auto generate = *reduce ? reduce_scenario : generate_sweep_scenario;
+    fmt::print("{}", generate(seed->as<uint64_t>(), static_cast<bool>(*billing)).get_text());
   });
 }
 
@@ -76,10 +84,13 @@ void add_simulate_commands(CLI::App& app, int& exit_status) {
     if (plan.scenario.srt_sockets + plan.scenario.srt_groups > 0)
       return make_usage_error({"SRT callers work only in run"});
     configure_simulation_logging();
-    return check_memory(plan).map([&] { return Simulation(plan, *options).finish(); });
+    return check_memory(plan).map(
+        [&] { return options->keeps_records ? check_billing(plan) : Simulation(plan, *options).finish(); });
   };
-  add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, simulate)
-      ->add_option("--jobs", options->thread_count, "Threads for a large scenario; the result is the same")
+  CLI::App* command =
+      add_scenario_command(app, "simulate", "Execute a scenario in virtual time", exit_status, simulate);
+  command->add_flag("--billing", options->keeps_records, "Check only the delivery records");
+  command->add_option("--jobs", options->thread_count, "Threads for a large scenario; the result is the same")
       ->check(kJobRange)
       ->capture_default_str();
   add_sweep_command(app, exit_status);

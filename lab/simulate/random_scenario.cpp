@@ -32,6 +32,18 @@ struct Draft {
 
 std::string format_position(std::optional<size_t> position) { return position ? std::to_string(*position) : "*"; }
 
+// Returns the action and the target.
+std::pair<std::string_view, std::string_view> draw_blackout_target(Chooser& chooser) {
+  return chooser.draw_item<std::pair<std::string_view, std::string_view>>({{"kill", "publisher:0"},
+                                                                           {"pause", "publisher:0"},
+                                                                           {"cut", "venue_link:0:*"},
+                                                                           {"kill", "ingest:0:*"},
+                                                                           {"kill", "gateway:0:*"},
+                                                                           {"kill", "edge:0:*"},
+                                                                           {"cut", "access:50%"},
+                                                                           {"stall", "subscribers:50%"}});
+}
+
 class FaultGenerator {
  public:
   FaultGenerator(const RandomTopology& network, Chooser& chooser)
@@ -263,15 +275,7 @@ class FaultGenerator {
   }
 
   bool draw_blackout(Draft& draft) {
-    const auto [action, target] =
-        chooser_.draw_item<std::pair<std::string_view, std::string_view>>({{"kill", "publisher:0"},
-                                                                           {"pause", "publisher:0"},
-                                                                           {"cut", "venue_link:0:*"},
-                                                                           {"kill", "ingest:0:*"},
-                                                                           {"kill", "gateway:0:*"},
-                                                                           {"kill", "edge:0:*"},
-                                                                           {"cut", "access:50%"},
-                                                                           {"stall", "subscribers:50%"}});
+    const auto [action, target] = draw_blackout_target(chooser_);
     set_action(draft, action, target);
     append_key(draft.keys, "gaps_allowed", true);
     return has_blackout_ = true;
@@ -339,6 +343,26 @@ RandomScenario generate_scenario(uint64_t seed) {
   // A region that has lost an edge may refuse for capacity, and a subscription may be unable to start within 10 s.
   if (!generator.has_blackout() && !network.topology.edge_uplink_mbps)
     append_key(scenario.tables, "min_admitted_percent", 100);
+  return scenario;
+}
+
+RandomScenario generate_billing_scenario(uint64_t seed) {
+  RandomScenario scenario = generate_scenario(seed);
+  // The records do not depend on the bitrate, and the simulation's CPU time does.
+  const size_t bitrate_offset = scenario.tables.find("bitrate_mbps");
+  scenario.tables.replace(bitrate_offset, scenario.tables.find('\n', bitrate_offset) - bitrate_offset,
+                          "bitrate_mbps = [0.15, 0.3]");
+  Chooser chooser(mix_bits(seed));
+  for (size_t count = chooser.draw_count(1, 3); count > 0; --count) {
+    // Every scenario lasts at least 12 s.
+    std::string text = fmt::format("\n[[events]]\nat_s = {}\n", chooser.draw_number(1, 11));
+    const auto [action, target] = draw_blackout_target(chooser);
+    text += fmt::format("action = \"{}\"\ntarget = \"{}\"\ngaps_allowed = true\n", action, target);
+    if (action == "cut" && chooser.draw_chance(0.3))
+      append_key(text, "direction", chooser.draw_item({"\"forward\"", "\"reverse\""}));
+    append_key(text, "duration_s", chooser.draw_number(0.5, chooser.draw_item({3.0, 8.0, 15.0})));
+    scenario.events.push_back(std::move(text));
+  }
   return scenario;
 }
 

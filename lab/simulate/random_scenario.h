@@ -16,5 +16,7 @@ struct RandomScenario {
 };
 
 RandomScenario generate_scenario(uint64_t seed);
+// The same scenario at a low bitrate, with further blackouts, so that the delivery records have gaps.
+RandomScenario generate_billing_scenario(uint64_t seed);
 
 }  // namespace feedrelay::lab

@@ -1,5 +1,6 @@
 #include "lab/simulate/relay_process.h"
 
+#include "lab/simulate/record_host.h"
 #include "platform/sampler.h"
 
 namespace feedrelay::lab {
@@ -33,6 +34,7 @@ void RelayProcess::start() {
   relay_ =
       std::make_unique<Relay>(environments, world_.config, static_cast<Executor*>(this), std::move(dial_addresses));
   for (size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->attach_node(relay_->get_worker(index));
+  if (!world_.record_hosts.empty()) world_.record_hosts[node_index_]->start(*relay_, sockets_, environments[0]);
   host_load_ = {};
   host_load_.set_peer_count(
       static_cast<size_t>(std::ranges::count(world_.plan.nodes, Role::kEdge, &PlannedNode::role)));
@@ -58,6 +60,7 @@ NodeStatus RelayProcess::get_status() {
 void RelayProcess::post(size_t worker_index, Task task) { sockets_[worker_index]->post_task(std::move(task)); }
 
 void RelayProcess::kill_relay() {
+  if (!world_.record_hosts.empty()) world_.record_hosts[node_index_]->stop();
   relay_.reset();
   machine_.close_sockets();
 }

@@ -3,16 +3,27 @@
 #include <spdlog/spdlog.h>
 
 namespace feedrelay::lab {
+namespace {
+
+constexpr Duration kStopCheckInterval = 20ms;
+
+}  // namespace
 
 SubscriberProcess::SubscriberProcess(World& world, size_t subscription_index, std::vector<NodeContact> gateways)
     : world_(world),
       machine_(world.add_machine({Host::Kind::kSubscriber, subscription_index},
                                  fmt::format("subscriber-{}", subscription_index),
                                  world.plan.subscriptions[subscription_index].clock)),
-      outputs_(machine_.get_shard().get_checker()) {
+      outputs_(machine_.get_shard().get_checker()),
+      feed_record_(world.record.get_feed(world.plan.subscriptions[subscription_index].feed)) {
   add_output(subscription_index);
   const PlannedSubscription& subscription = world.plan.subscriptions[subscription_index];
-  const Identity identity = Plan::make_viewer_identity(fmt::format("rights-holder-{}", subscription.rights_holder));
+  if (!world.record_hosts.empty()) {
+    log_ = &world.delivery_logs[subscription_index];
+    log_->client = machine_.get_name();
+  }
+  const Identity identity = Plan::make_viewer_identity(
+      log_ != nullptr ? log_->client : fmt::format("rights-holder-{}", subscription.rights_holder));
   subscriber_ = std::make_unique<Subscriber>(world.make_environment(machine_, socket_, identity),
                                              world.sites.create_options(subscription_index, std::move(gateways)),
                                              static_cast<SubscriberListener&>(*this));
@@ -25,16 +36,28 @@ NodeStatus SubscriberProcess::get_status() {
 
 void SubscriberProcess::add_event(size_t subscription_index, const PlannedEvent& event) {
   outputs_.add_event(machine_.get_now(), subscription_index, event);
+  if (log_ != nullptr) log_->event_ids.push_back(event.id);
   if (event.is_link_fault()) world_.cluster.add_subscription_fault(event, machine_.get_host().index);
   if (event.action == Action::kChangePort) machine_.rebind_ports();
   if (outputs_.is_empty()) leave();
 }
 
 void SubscriberProcess::leave() {
-  if (!subscriber_) return;
-  machine_.enter();
-  if (!machine_.is_paused()) subscriber_->close();
+  if (std::exchange(has_left_, true)) return;
+  const Instant now = machine_.enter();
+  // Only the delivery records depend on the acknowledgement for which stop waits.
+  if (!machine_.is_paused() && log_ != nullptr) subscriber_->stop(now);
+  if (log_ != nullptr) log_->end_time = machine_.get_now();
+  if (subscriber_->is_stopping()) socket_.request_poll();
+  close_when_stopped();
   outputs_.finish(machine_.get_now());
+}
+
+void SubscriberProcess::close_when_stopped() {
+  if (subscriber_->is_stopping())
+    return world_.cluster.schedule_task(machine_.get_now() + kStopCheckInterval, [this] { close_when_stopped(); });
+  if (!machine_.is_paused()) subscriber_->close();
+  if (log_ != nullptr) log_->has_sent_final_report = !machine_.is_paused() && subscriber_->get_unsent_reports().empty();
   subscriber_.reset();
   machine_.close_sockets();
 }
@@ -48,11 +71,20 @@ void SubscriberProcess::on_release(Instant /*now*/, Instant /*deadline*/, std::s
                                    const MediaKey& key) {
   socket_.get_cpu().charge(machine_.get_now(), kPayload, packets.size());
   outputs_.on_release(machine_.get_now(), packets, key);
+  if (log_ == nullptr) return;
+  log_->released_packets += packets.size();
+  for (const Packet* packet : packets) {
+    log_->released_bytes += packet->get_payload_size();
+    const PacketHeader& header = packet->get_header();
+    if (const auto index = feed_record_.find_packet(header.epoch, header.sequence))
+      log_->released_indexes.add({*index, *index + 1});
+  }
 }
 
 void SubscriberProcess::on_gap(Instant /*now*/, EpochId epoch, SequenceRange range) {
   spdlog::debug("lab: gap [{}, {})", range.begin, range.end);
   outputs_.on_gap(machine_.get_now(), epoch, range);
+  if (log_ != nullptr) log_->gap_packets += range.get_size();
 }
 
 void SubscriberProcess::on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) {

@@ -14,7 +14,7 @@ class SubscriberProcess final : private SubscriberListener {
 
   Machine& get_machine() { return machine_; }
   // False once the last output has left.
-  bool is_running() const { return subscriber_ != nullptr; }
+  bool is_running() const { return subscriber_ != nullptr && !has_left_; }
   void add_output(size_t subscription_index) { outputs_.add_output(machine_.get_now(), subscription_index); }
   bool is_admitted(size_t subscription_index) const { return outputs_.is_admitted(subscription_index); }
   // Empty after leave.
@@ -24,6 +24,7 @@ class SubscriberProcess final : private SubscriberListener {
   void leave();
 
  private:
+  void close_when_stopped();
   void on_verdict(Instant now, const Verdict& verdict) override;
   void on_release(Instant now, Instant deadline, std::span<const Packet* const> packets, const MediaKey& key) override;
   void on_gap(Instant now, EpochId epoch, SequenceRange range) override;
@@ -36,7 +37,10 @@ class SubscriberProcess final : private SubscriberListener {
   Machine& machine_;
   Socket& socket_ = machine_.open_socket();
   OutputSet outputs_;
+  const FeedRecord& feed_record_;
+  DeliveryLog* log_ = nullptr;  // Set if the nodes keep delivery records.
   std::unique_ptr<Subscriber> subscriber_;
+  bool has_left_ = false;
 };
 
 }  // namespace feedrelay::lab

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <map>
 
+#include "lab/simulate/billing_check.h"
 #include "lab/simulate/simulation.h"
 
 namespace feedrelay::lab {
@@ -16,7 +17,7 @@ namespace {
 // Enough for a build with sanitizers.
 constexpr rlim_t kCpuLimitSeconds = 300;
 
-pid_t start_simulation(const RandomScenario& scenario, bool prints_failure) {
+pid_t start_simulation(const RandomScenario& scenario, bool checks_billing, bool prints_failure) {
   std::fflush(stdout);
   const pid_t process_id = fork();
   FEEDRELAY_CHECK(process_id >= 0);
@@ -25,27 +26,31 @@ pid_t start_simulation(const RandomScenario& scenario, bool prints_failure) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   const Plan plan = make_plan(parse_scenario(scenario.get_text(), "random scenario").value());
-  const Report report = Simulation(plan).finish();
+  const Report report = checks_billing ? check_billing(plan) : Simulation(plan).finish();
   const bool has_passed = report["passed"].get<bool>();
   if (!has_passed && prints_failure) fmt::print("{}", format_verdict(report));
   std::fflush(stdout);
   _exit(has_passed ? 0 : 1);
 }
 
-bool is_failing(const RandomScenario& scenario) {
+bool is_failing(const RandomScenario& scenario, bool checks_billing) {
   int status = 0;
-  FEEDRELAY_CHECK(waitpid(start_simulation(scenario, false), &status, 0) > 0);
+  FEEDRELAY_CHECK(waitpid(start_simulation(scenario, checks_billing, false), &status, 0) > 0);
   return status != 0;
 }
 
 }  // namespace
 
-std::vector<uint64_t> sweep_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count) {
+RandomScenario generate_sweep_scenario(uint64_t seed, bool checks_billing) {
+  return checks_billing ? generate_billing_scenario(seed) : generate_scenario(seed);
+}
+
+std::vector<uint64_t> sweep_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count, bool checks_billing) {
   std::map<pid_t, uint64_t> running_seeds;
   std::vector<uint64_t> failed_seeds;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count || !running_seeds.empty();) {
     if (seed < first_seed + seed_count && running_seeds.size() < job_count) {
-      running_seeds[start_simulation(generate_scenario(seed), true)] = seed;
+      running_seeds[start_simulation(generate_sweep_scenario(seed, checks_billing), checks_billing, true)] = seed;
       ++seed;
       continue;
     }
@@ -60,13 +65,13 @@ std::vector<uint64_t> sweep_seeds(uint64_t first_seed, uint64_t seed_count, size
   return failed_seeds;
 }
 
-RandomScenario reduce_scenario(uint64_t seed) {
-  RandomScenario scenario = generate_scenario(seed);
-  if (!is_failing(scenario)) return scenario;
+RandomScenario reduce_scenario(uint64_t seed, bool checks_billing) {
+  RandomScenario scenario = generate_sweep_scenario(seed, checks_billing);
+  if (!is_failing(scenario, checks_billing)) return scenario;
   for (auto index = std::ssize(scenario.events) - 1; index >= 0; --index) {
     RandomScenario candidate = scenario;
     candidate.events.erase(candidate.events.begin() + index);
-    if (is_failing(candidate)) scenario = std::move(candidate);
+    if (is_failing(candidate, checks_billing)) scenario = std::move(candidate);
   }
   return scenario;
 }

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "lab/check/encoder_tap.h"
+#include "lab/simulate/record_host.h"
 
 namespace feedrelay::lab {
 namespace {
@@ -39,6 +40,8 @@ World::World(const Plan& plan, Duration start_time, const SimulationOptions& opt
       entry.bulk_addresses = list_addresses(machine, plan.get_bulk_address_count(), kBulkPort);
   }
   config = std::make_shared<const NetworkConfig>(std::move(network_config));
+  if (!options.keeps_records) return;
+  for (Machine* machine : node_machines) record_hosts.push_back(std::make_shared<RecordHost>(*machine, config));
 }
 
 Machine& World::add_machine(Host host, std::string name, ClockError clock) {

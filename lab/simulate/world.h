@@ -10,6 +10,7 @@
 #include "lab/check/archive_checker.h"
 #include "lab/check/site_budgets.h"
 #include "lab/simulate/cluster.h"
+#include "lab/simulate/delivery_log.h"
 #include "lab/simulate/processors.h"
 
 namespace feedrelay::lab {
@@ -18,6 +19,8 @@ namespace feedrelay::lab {
 inline constexpr Duration kWarmUp = 5s;
 inline constexpr uint16_t kRelayPort = 9000;
 inline constexpr uint16_t kBulkPort = 9001;
+
+class RecordHost;
 
 class World {
  public:
@@ -42,6 +45,9 @@ class World {
   const SiteBudgets sites{plan, true};
   std::vector<Machine*> node_machines;
   std::shared_ptr<const NetworkConfig> config;
+  // Both are empty without SimulationOptions::keeps_records.
+  std::vector<std::shared_ptr<RecordHost>> record_hosts;  // By node.
+  std::map<size_t, DeliveryLog> delivery_logs;            // By the subscription that started the process.
 
  private:
   Authority authority_ = Authority::generate();
