@@ -88,7 +88,7 @@ if(NOT FEEDRELAY_SANITIZERS)
   foreach(name all-but-one-edge-fail choked-ingest-on-narrow-venue-links
                one-narrow-detour-left slow-uplinks-with-short-delay
                policed-sites-during-shortage impaired-gateway-on-narrow-paths
-               takeover-backlog-on-narrow-access-link takeover-just-after-encoder-pause loss-bursts-on-slow-feeds
+               takeover-backlog-on-narrow-access-link loss-bursts-on-slow-feeds
                uplink-slows-twice)
     add_seed_search_test(${name} ${some_seeds_directory}/${name}.toml "packets were missed")
   endforeach()

@@ -188,7 +188,12 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   // A publisher that only sends goes on with its checkpoints while a later copy has yet to reach the cut.
   const Instant oldest_time =
       std::clamp(active_->heard_time, view_time_ - aligner_.get_input_lag(), view_time_) - delay;
-  while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time) checkpoints_.pop_front();
+  // After a pause of the encoder, an expired checkpoint can be the only one before packets that the gateways lack.
+  const auto is_replaced_by = [&](const Checkpoint& next) {
+    return next.time < oldest_time || !coverage_ || coverage_->epoch != next.epoch || is_safe_cut(next, delay);
+  };
+  while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time && is_replaced_by(checkpoints_[1]))
+    checkpoints_.pop_front();
 }
 
 Instant StandbyMonitor::find_resume_time(const InputHistory& history, const Match& match, Duration delay) const {
