@@ -20,4 +20,4 @@ With 1,000 real nodes, the edges' certificate steps after the crash peaked at 1,
 
 **Test.** `ACrashOfEdgesAddsFewCopiesAndFewCertificateHandshakes`.
 
-**Still open.** Nothing merges copies once they exist. A gateway's recurring stalls of over 250 ms keep further copies on its siblings, which `RecurringStallsOfGatewaysAddFewCopies` expects.
+**Still open.** Nothing merges the edges' copies once they exist. The gateways' copies have [their own entry](stalls-scatter-edges-over-gateways.md).

@@ -17,6 +17,12 @@ bool pulls_from_venue(const SourceRating& rating) {
   return rating.state.offer != nullptr && rating.state.offer->path.size() == 1;
 }
 
+// True if `rating` gets the feed through the gateway `current`, and so lacks what that one lacks.
+bool depends_on(const SourceRating& rating, const SourceRating& current) {
+  return rating.state.offer != nullptr && current.state.offer != nullptr && !current.state.offer->path.empty() &&
+         std::ranges::count(rating.state.offer->path, current.state.offer->path.back()) > 0;
+}
+
 }  // namespace
 
 const SourceRating* RangeScheduler::Review::find_rating(const FeedSource* source) const {
@@ -36,7 +42,7 @@ ptrdiff_t RangeScheduler::choose_search_region_count(bool is_live, Duration marg
 
 RangeScheduler::Ratings RangeScheduler::rate_candidates(Instant now, std::span<const Candidate> candidates) const {
   const SourceRole assigned_role =
-      now - assignment_time_ < get_delay() / 3 ? SourceRole::kStarting : SourceRole::kAssigned;
+      now - assignment_time_ < get_delay() / 3 && !relies_on_guess() ? SourceRole::kStarting : SourceRole::kAssigned;
   Ratings ratings;
   // Link state orders each group alike at all nodes, so a search involves the same few gateways everywhere. The choice
   // depends on the links alone: an upstream that is not queried has no offer, and would look better than those that
@@ -95,13 +101,18 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
   change_count_ += current_ != nullptr && source != nullptr ? 1 : 0;
   if (previous != nullptr && previous->link_penalty >= kFailingPenalty)
     link_failure_times_ = {link_failure_times_[1], review.now};
-  previous_ = previous_ == nullptr && source != nullptr && previous != nullptr ? current_ : nullptr;
+  const bool was_faulty = previous != nullptr && fault_since_ != kNever;
+  previous_ =
+      previous_ == nullptr && source != nullptr && previous != nullptr && !relies_on_guess() ? current_ : nullptr;
   current_ = source;
   assignment_time_ = review.now;
   outbid_since_ = kNever;
-  if (const SourceRating* next = review.find_rating(source)) skip_expiring_slots(review, *next);
+  first_fault_time_ = kNever;
+  const SourceRating* next = review.find_rating(source);
+  if (next != nullptr) skip_expiring_slots(review, *next);
+  is_guess_ = policy_.own_key && was_faulty && next != nullptr && !next->is_tested();
   // The next source may be a guess, so the search goes on.
-  if (previous != nullptr && fault_since_ != kNever) search_end_ = std::max(search_end_, review.now + get_delay() / 4);
+  if (was_faulty) search_end_ = std::max(search_end_, review.now + get_delay() / 4);
   // The previous link keeps what it will have sent when the next one can start.
   if (previous_ != nullptr)
     handover_slot_ = review.now + feed_.get_arrival_margin() + previous->state.round_trip + get_timeout();
@@ -160,6 +171,11 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
     // The gateway that pulls from the venue hedges there itself. A second one would double the load of the venue's
     // link.
     if (current->link_penalty == 0 && pulls_from_venue(*current) && rating.candidate->is_ingest) continue;
+    // A copy of the current source helps only against a fault of its link. An edge's query takes no time to rule that
+    // out. After an outage, each edge would otherwise open the feed on every gateway of its region.
+    if (current->link_penalty == 0 &&
+        (depends_on(rating, *current) || (policy_.hides_shared_faults && rating.state.offer == nullptr)))
+      continue;
     // Beside a source that is down, a hedge duplicates nothing, and still meets the later slots.
     const bool is_in_time = rating.fetch_ms < to_milliseconds(review.margin) || current->state.is_down;
     const bool may_start =
@@ -178,6 +194,9 @@ void RangeScheduler::choose_hedges(const Review& review, const SourceRating* cur
 }
 
 void RangeScheduler::add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const {
+  // Trains take capacity from the media on narrow paths. But a gateway that receives nothing would otherwise leave its
+  // direct route out of the search, and compare only detours.
+  const bool is_starved = policy_.own_key && is_late_ && !has_heartbeat(review.now);
   for (const SourceRating& rating : review.ratings) {
     if (is_assigned(rating.get_source()) || rating.state.is_down) continue;
     if (follows_route() && &rating != chosen) {
@@ -193,7 +212,7 @@ void RangeScheduler::add_queries(const Review& review, const SourceRating* chose
               ? bound <= chosen->penalty && is_preferred(review, *chosen, rating)
               : &rating < chosen && bound <= chosen->penalty % Offer::kUntested && rating.candidate->has_route;
       const bool is_searched = review.now < search_end_ && bound < std::max(chosen->penalty, kFailingPenalty) &&
-                               (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty);
+                               (rating.state.has_spare_capacity || chosen->penalty >= kFailingPenalty || is_starved);
       if (!could_be_better && !is_searched) continue;
     }
     pulls.emplace_back(rating.get_source(), Pull{PullMode::kQuery});
@@ -315,6 +334,14 @@ void RangeScheduler::log_review(const Review& review, const SourceRating* chosen
   spdlog::trace("{}: margin {:.0f} ms{}", feed_.get_name(), to_milliseconds(review.margin), text);
 }
 
+// True if an ingest's idle link to the publisher would be no better than the one that carries the feed. A train passes
+// on full uplinks too, but only a queue on them delays the messages of both links.
+bool RangeScheduler::review_shared_uplink(Instant now, const SourceRating& chosen) {
+  if (!policy_.pulls_from_publisher || current_ != nullptr) return false;
+  if (chosen.state.offer != nullptr && chosen.state.offer->is_busy && chosen.state.has_queue) uplink_queue_time_ = now;
+  return now - uplink_queue_time_ < get_delay();
+}
+
 void RangeScheduler::update_offer(const Review& review, const SourceRating* chosen) {
   Offer offer{is_suspended_ ? 0 : Offer::kNoSupply};
   // The next source may be as slow, and not have said so yet. So the reason lasts while the feed stays late.
@@ -371,6 +398,7 @@ void RangeScheduler::update_offer(const Review& review, const SourceRating* chos
     if (policy_.hides_shared_faults && is_late_ && !review.is_passive &&
         review.now - link_failure_times_[0] < get_delay())
       offer.penalty = std::max(offer.penalty, kFailedPenalty);
+    if (review_shared_uplink(review.now, *chosen)) offer.penalty = std::max(offer.penalty, kFailingPenalty);
   }
   if (suspension_ != Shortage::kNone) offer.shortage = suspension_;
   if (shortage_ != Shortage::kNone) {
@@ -404,8 +432,8 @@ void RangeScheduler::stop(Instant now) {
 void RangeScheduler::cancel_pulls(Instant now) {
   current_ = previous_ = nullptr;
   hedges_.clear();
-  needs_candidates_ = is_late_ = false;
-  fault_since_ = open_time_ = kNever;
+  needs_candidates_ = is_late_ = is_guess_ = false;
+  fault_since_ = first_fault_time_ = open_time_ = kNever;
   set_pulls(now, {});
 }
 

@@ -29,6 +29,7 @@ class RangeScheduler {
     // Set on edges. Their siblings have the same upstreams, so they hide the faults that all of them share.
     bool hides_shared_faults = false;
     bool has_common_last_mile = false;  // Set on subscribers.
+    bool pulls_from_publisher = false;  // Set on ingests.
   };
 
   // This feed's share of what its node may spend on searches.
@@ -100,6 +101,8 @@ class RangeScheduler {
     return !share_.may_search || (!share_.has_spare_cpu && feed_.demand.first_slot == kNever);
   }
   void record_resumption(Instant time);
+  // A late feed gives a guess no time to pass its test, beside a source that has passed it.
+  bool relies_on_guess() const { return is_guess_ && is_late_; }
   bool has_room() const { return share_.has_room && !is_source_busy_; }
   ptrdiff_t choose_search_region_count(bool is_live, Duration margin) const;
   Ratings rate_candidates(Instant now, std::span<const Candidate> candidates) const;
@@ -107,6 +110,7 @@ class RangeScheduler {
   bool has_fault(const Review& review, const SourceRating& current) const;
   bool is_preferred(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool may_share_last_mile_fault(const Review& review, const SourceRating* current, const SourceRating& other) const;
+  bool has_heartbeat(Instant now) const;
   bool has_proof_of_supply(const Review& review, const SourceRating& other) const;
   bool may_guess(const Review& review, const SourceRating& current, const SourceRating& other) const;
   bool may_move(const Review& review, const SourceRating* current, const SourceRating& other) const;
@@ -121,6 +125,7 @@ class RangeScheduler {
   void add_queries(const Review& review, const SourceRating* chosen, PullList& pulls) const;
   void set_pulls(Instant now, PullList pulls);
   void cancel_pulls(Instant now);
+  bool review_shared_uplink(Instant now, const SourceRating& chosen);
   void update_offer(const Review& review, const SourceRating* chosen);
   bool lacks_source(const Review& review, const SourceRating* chosen) const;
   void log_review(const Review& review, const SourceRating* chosen) const;
@@ -144,7 +149,10 @@ class RangeScheduler {
   PullList pulls_;
   // When the last two sources were left for a fault of their own link, the older first.
   std::array<Instant, 2> link_failure_times_{kLongAgo, kLongAgo};
+  Instant uplink_queue_time_ = kLongAgo;  // When an ingest's idle link last waited behind a publisher's full uplinks.
   Instant fault_since_ = kNever;
+  // As fault_since_, but while packets are overdue, an intermittent fault keeps its first start until the search ends.
+  Instant first_fault_time_ = kNever;
   Instant outbid_since_ = kNever;  // Since when another source has been better than the current one.
   Instant search_end_ = kLongAgo;
   Share share_;
@@ -154,6 +162,7 @@ class RangeScheduler {
   Shortage shortage_ = Shortage::kNone;
   Shortage suspension_ = Shortage::kNone;  // The reason of the last one, until its gap has passed.
   std::pair<Shortage, Instant> upstream_shortage_{Shortage::kNone, kLongAgo};  // The last one that a source has named.
+  bool is_guess_ = false;  // current_ has replaced a faulty source, and its chain has been untested since.
   bool is_suspended_ = false;
   bool is_late_ = false;
   bool is_source_busy_ = false;

@@ -19,8 +19,8 @@ bool RangeScheduler::has_fault(const Review& review, const SourceRating& current
   // A chain that is starting is untested for a while. A query is passed on to the best upstream first, and to all once
   // that one's offer is late. A chain that stays untested while the feed is late may be a loop that keeps changing.
   const Duration age = review.now - assignment_time_;
-  const bool is_offer_late =
-      current_ == nullptr ? age > current.state.round_trip + get_timeout() : is_late_ && age > get_delay() / 3;
+  const bool is_offer_late = current_ == nullptr ? age > current.state.round_trip + get_timeout()
+                                                 : relies_on_guess() || (is_late_ && age > get_delay() / 3);
   return current.link_penalty > 0 || is_answer_overdue(review, current) || (is_offer_late && !current.is_tested()) ||
          current.get_fault_penalty() >= (review.is_overdue ? kSuspectPenalty : kFailingPenalty);
 }
@@ -47,11 +47,16 @@ bool RangeScheduler::may_share_last_mile_fault(const Review& review, const Sourc
          other.link_penalty >= (review.margin < usual_margin_ * 2 / 5 ? kFailedPenalty : kSuspectPenalty);
 }
 
+bool RangeScheduler::has_heartbeat(Instant now) const {
+  const Epoch* epoch = feed_.find_newest_epoch();
+  return epoch != nullptr && epoch->get_last_slot() > now + usual_margin_ - get_timeout() * 2 / 3;
+}
+
 // After a fault that all chains share, their offers take a while to say so, and a move to each in turn would open the
 // feed on one node after another. A node whose heartbeat has stopped therefore needs a newer one as proof of supply.
 bool RangeScheduler::has_proof_of_supply(const Review& review, const SourceRating& other) const {
   const Epoch* epoch = feed_.find_newest_epoch();
-  if (epoch == nullptr || epoch->get_last_slot() > review.now + usual_margin_ - get_timeout() * 2 / 3) return true;
+  if (epoch == nullptr || has_heartbeat(review.now)) return true;
   if (other.state.offer == nullptr) return has_room() && other.state.heard_time > review.now - get_timeout();
   return other.state.offer->heartbeat_slot > std::max(epoch->get_last_slot(), review.now) + get_timeout() / 4;
 }
@@ -92,11 +97,11 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
-  if (!is_peer && review.now - fault_since_ < other.state.round_trip * 2 / 3) return false;
+  if (!is_peer && review.now - first_fault_time_ < other.state.round_trip * 2 / 3) return false;
   // On paths without spare capacity, a move duplicates what is on its way, and prolongs the lag of every feed.
   // So a failing upstream first has the time to search by itself.
   const bool is_own_turn =
-      current->link_penalty > 0 || review.now - fault_since_ > 2 * other.state.round_trip + get_timeout() / 4;
+      current->link_penalty > 0 || review.now - first_fault_time_ > 2 * other.state.round_trip + get_timeout() / 4;
   const uint32_t move_cost = other.fetch_ms < Offer::kNoRoom ? 0 : is_own_turn ? kFailedPenalty : kFailingPenalty;
   return other.cost + move_cost < current->cost;
 }
@@ -136,7 +141,11 @@ const SourceRating* RangeScheduler::choose_source(const Review& review) {
     current = nullptr;
     search_end_ = review.now + get_delay() / 4;
   }
+  is_guess_ = is_guess_ && current != nullptr && !current->is_tested();
   fault_since_ = current == nullptr || has_fault(review, *current) ? std::min(fault_since_, review.now) : kNever;
+  const bool is_same_fault =
+      review.is_overdue && review.now < search_end_ && !review.is_passive && !policy_.has_common_last_mile;
+  first_fault_time_ = is_same_fault ? std::min(first_fault_time_, fault_since_) : fault_since_;
   if (follows_route()) return follow_route(review, current);
   const SourceRating* best = current;
   // The routes of link state need the fewest copies. Each backoff returns to them once.

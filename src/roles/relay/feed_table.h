@@ -36,7 +36,7 @@ class FeedTable {
   FeedTable(Role role, size_t shard_index, size_t worker_count, UpdateSender send_update)
       : is_ingest_(role == Role::kIngest),
         is_edge_(role == Role::kEdge),
-        policy_{.hides_shared_faults = role == Role::kEdge},
+        policy_{.hides_shared_faults = role == Role::kEdge, .pulls_from_publisher = role == Role::kIngest},
         shard_index_(shard_index),
         worker_count_(worker_count),
         send_update_(std::move(send_update)) {}

@@ -26,7 +26,9 @@ class Upstream final : public ConnectionHandler {
            UpstreamListener& listener)
       : listener_(listener),
         link_(options.peer_name, options.routes.size(), delay, idle_interval),
-        dialer_(endpoint, options, *this, [this](Instant now) { listener_.on_link_news(now); }) {}
+        dialer_(endpoint, options, *this, [this](Instant now) { listener_.on_link_news(now); }) {
+    link_.tolerate_stalls();
+  }
 
   const DialOptions& get_options() const { return dialer_.get_options(); }
   Connection* get_connection() const { return dialer_.get_connection(); }

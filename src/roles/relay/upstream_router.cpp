@@ -240,7 +240,13 @@ void UpstreamRouter::review_churn(Instant now, size_t live_feed_count, bool is_l
 }
 
 Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
+  // Hosts that stall do so again, and each failover would open their feeds on other gateways. An idle link is probed
+  // too rarely to measure a stall, so all links share the measurement.
+  Duration longest_stall{};
+  for (const auto& [name, upstream] : upstreams_)
+    longest_stall = std::max(longest_stall, upstream->get_link().get_longest_stall(now));
   for (const auto& [name, upstream] : upstreams_) {
+    upstream->get_link().set_stall_timeout(longest_stall * 5 / 4);
     upstream->get_link().set_competing(is_competing_);
     if (!upstream->review_health(now)) continue;
     has_health_changed = true;

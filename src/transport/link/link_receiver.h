@@ -15,6 +15,7 @@
 #include "transport/link/credit.h"
 #include "transport/link/feed_pull.h"
 #include "transport/link/flap_damper.h"
+#include "transport/link/interruption_budget.h"
 #include "transport/link/link_status.h"
 #include "transport/link/loss_check.h"
 #include "transport/link/parity.h"
@@ -43,6 +44,12 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
     clock_.set_prior_estimates(std::move(estimates));
   }
   std::optional<ClockEstimate> get_clock_estimate(Instant now) const { return clock_.get_estimate(now); }
+  // For a link between relays, where each needless move opens the feed on another gateway. A stall, as
+  // in InterruptionBudget, and the catch-up after it then cause no lasting hold-down.
+  void tolerate_stalls() { tolerates_stalls_ = true; }
+  Duration get_longest_stall(Instant now) const { return interruptions_.get_longest_stall(now, delay_); }
+  // A silence of up to `duration` is no failure while it is within the link's InterruptionBudget.
+  void set_stall_timeout(Duration duration) { stall_timeout_ = duration; }
   void set_damping(bool damps) { damps_ = damps; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and
@@ -148,6 +155,10 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // As in SourceState.
   int count_lossy_probes() const;
   bool is_narrow() const { return last_heard_time_ - narrow_time_ < delay_; }
+  // The silence after which this upstream is expected to return, or 0.
+  Duration get_expected_stall() const;
+  bool is_held_down(Instant now) const;
+  void update_dampers(Instant now);
   bool is_changing_path(Instant now) const;
   void mark_heard(Instant now);
   InboundPath& record_arrival(Instant now, size_t path_index);
@@ -190,7 +201,11 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   TrainMeter train_;
   LossCheck loss_check_;
   Instant interruption_time_ = kLongAgo;  // When the last silence of all paths ended.
+  InterruptionBudget interruptions_;      // Empty without tolerates_stalls_.
+  Duration stall_timeout_{};
   FlapDamper damper_;
+  FlapDamper overload_damper_;
+  bool tolerates_stalls_ = false;
   bool damps_ = true;
   bool is_in_large_mesh_ = false;
   bool has_gateway_shortage_ = false;
@@ -210,6 +225,7 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   DataRate site_rate_ = kUnlimitedRate;
   Instant narrow_time_ = kLongAgo;
   Instant overload_time_ = kLongAgo;  // When the upstream last reported kOverloaded.
+  Instant overload_start_ = kNever;   // Since when it has done so in every message.
   Instant delivery_failure_time_ = kLongAgo;
   Instant receiver_limit_time_ = kLongAgo;
 

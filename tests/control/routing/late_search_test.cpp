@@ -58,6 +58,81 @@ TEST(LateSearchTest, ARouteThroughAnotherRegionNeedsNoOfferOnceTheMarginIsShort)
   EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
 }
 
+TEST(LateSearchTest, ATestedSourceReplacesAGuessThatIsStillUntested) {
+  SchedulerFixture fixture(3, kGatewayPolicy);
+  fixture.scheduler.set_share({.has_room = false});
+  fixture.run_for(kDelay);
+  stop_input(fixture);
+  fixture.sources[1].offer.penalty = fixture.sources[2].offer.penalty = Offer::kUntested;
+  fixture.run_for(kDelay * 2 / 5);
+  fixture.sources[0].state.is_down = true;
+  fixture.sources[0].heard_time = fixture.now - kDelay / 10;
+  fixture.run_for(kDelay / 25);
+  ASSERT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+  fixture.sources[2].offer.penalty = 0;
+  fixture.run_for(kDelay / 25);
+  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[2]);
+  EXPECT_FALSE(fixture.sources[1].is_live());
+}
+
+TEST(LateSearchTest, AGatewayQueriesOverNarrowPathsOnceItReceivesNothing) {
+  SchedulerFixture fixture(2, kGatewayPolicy);
+  fixture.sources[1].state.has_spare_capacity = false;
+  fixture.run_for(kDelay);
+  fixture.lag = kDelay / 2;
+  fixture.run_for(kDelay);
+  EXPECT_FALSE(fixture.sources[1].is_queried());
+  stop_input(fixture);
+  fixture.run_for(kDelay / 10);
+  EXPECT_TRUE(fixture.sources[1].is_queried());
+}
+
+TEST(LateSearchTest, AnIntermittentFaultDoesNotRestartTheWaitForAMoveOnNarrowPaths) {
+  SchedulerFixture fixture(2, kGatewayPolicy);
+  fixture.scheduler.set_share({.has_room = false});
+  fixture.sources[1].state.round_trip = 150ms;
+  fixture.run_for(kDelay);
+  fixture.lag = kDelay / 2;
+  fixture.run_for(kDelay / 2);
+  // Each fault is shorter than the two round trips that the upstream has for its own search.
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    fixture.sources[0].offer.penalty = kFailingPenalty;
+    fixture.run_for(250ms);
+    fixture.sources[0].offer.penalty = 0;
+    fixture.run_for(50ms);
+  }
+  EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+}
+
+TEST(LateSearchTest, AnEdgeDoesNotHedgeAtAGatewayThatCopiesFromItsSource) {
+  SchedulerFixture fixture(3, {.hides_shared_faults = true});
+  fixture.sources[0].offer.path = {make_node_key("first")};
+  fixture.sources[1].offer.path = {make_node_key("first"), make_node_key("second")};
+  fixture.sources[2].offer.path = {make_node_key("third")};
+  fixture.run_for(kDelay);
+  fixture.lag = kDelay * 7 / 10;
+  fixture.run_for(kDelay);
+  EXPECT_FALSE(fixture.sources[1].was_live);
+  EXPECT_TRUE(fixture.sources[2].is_live());
+}
+
+TEST(LateSearchTest, AnIdleIngestBehindFullUplinksOffersNoBetterChain) {
+  SchedulerFixture fixture(1, {.pulls_from_publisher = true});
+  fixture.feed.demand = {};
+  fixture.feed.demand.query_end = fixture.now + 10 * kDelay;
+  // Alone, this may be the fault of the other ingest's link.
+  fixture.sources[0].offer.is_busy = true;
+  fixture.run_for(kDelay / 10);
+  EXPECT_EQ(fixture.feed.get_offer().penalty, 0);
+  fixture.sources[0].state.has_queue = true;
+  fixture.run_step();
+  fixture.sources[0].state.has_queue = false;
+  fixture.run_for(kDelay / 2);
+  EXPECT_EQ(fixture.feed.get_offer().penalty, kFailingPenalty);
+  fixture.run_for(kDelay);
+  EXPECT_EQ(fixture.feed.get_offer().penalty, 0);
+}
+
 TEST(LateSearchTest, AnIngestWithoutAnOfferIsNoHedgeBesideTheGatewayThatPullsFromTheVenue) {
   SchedulerFixture fixture(2, kGatewayPolicy);
   fixture.sources[0].offer.path = {make_node_key("sibling")};
