@@ -121,9 +121,13 @@ void RangeScheduler::move_to(const Review& review, FeedSource* source) {
 void RangeScheduler::review_handover(const Review& review, const SourceRating* current) {
   const SourceRating* previous = review.find_rating(previous_);
   const Instant missing_slot = review.now + review.margin;
+  // An edge reports a fault that its siblings may not share as a suspicion, even if it has no supply. So an upstream
+  // that reports any fault keeps a late range only while it is sending it.
+  const bool is_stuck = previous != nullptr && current != nullptr && is_late_ && !previous->state.has_backlog &&
+                        previous->get_fault_penalty() > current->get_fault_penalty();
   // An overloaded upstream has no spare capacity for the repairs of a peer that has left it.
   if (previous != nullptr && current != nullptr && previous->has_supply() && missing_slot < handover_slot_ &&
-      missing_slot >= hedge_end_ &&
+      missing_slot >= hedge_end_ && !is_stuck &&
       !(review.is_overdue && (previous->cost >= current->cost + kFailedPenalty || previous->is_overloaded())))
     return;
   previous_ = nullptr;
