@@ -142,6 +142,8 @@ Each entry has the problem, the options with their numbers, and what failed. [bu
 - [The independent check](independent-check.md)
 - [Separate machines' failures on one machine](namespaces.md)
 - [The tournament and its surge on separate machines](time-table-on-machines.md)
+- [The surge with 16 venues on separate machines](sixteen-venues-on-machines.md)
+- [Promises that the manual had weakened or dropped](dropped-promises.md)
 - [CI on eight cores](ci-on-eight-cores.md)
 - [Contradictions between the documents of 0.2.0](promise-contradictions.md)
 
