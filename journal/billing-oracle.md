@@ -12,6 +12,8 @@ It is off by default, because the messages would redraw every fixed seed. Ordina
 - Where a publisher dies or starts, 1 to 63 ms of a gap were billed to the network (2 of 60 seeds). That is not fixed, and gaps under 100 ms are not checked for their cause.
 
 **Results.** The first version failed 8 of 60 seeds. It found [five ways in which final totals changed](bugs/late-evidence-changes-final-totals.md), and [a lost final report](bugs/final-report-lost-in-a-burst.md).
+After those fixes, 4 of 150 fresh seeds (1000 to 1149) failed. Three showed two further bugs, which are fixed: the counts of a blackout with several epochs, and [a freeze during an outage](bugs/freeze-in-an-outage-billed-to-network.md).
+In seed 1070 a venue's cut follows an outage of the edges, and 0.5 s of it is billed as `last_mile`, because the subscriber keeps a cause for a delay and a second. That stays open.
 No seed had a wrong count of gap packets, so the difference of 3,208 and 3,228 packets that was seen once stays untraced.
 
 One failure is a limit: a subscriber's only gateway and its edge are both killed within a second of its exit. Its totals are then short, and `provisional`.

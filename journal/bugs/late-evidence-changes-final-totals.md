@@ -5,7 +5,7 @@
 | Change | Cause | Fix | Test |
 |---|---|---|---|
 | A few packets and up to 30 ms, even 16 s after the subscriber's end | Each gateway dated a subscription by its own first report, and the earlier date of a span prevails. A restarted gateway dated the spans that were still repeated anew | Spans are dated from the ledger's finished spans. A gateway that has just started holds reports with finished spans until it has copied its peers, for 3 s at most | `ARestartedGatewayKeepsTheDatesOfFinishedSpans` |
-| `gap_packets` from 67 to 255 | A blackout's packets are reported in steps, and are divided among its spans. The first step made the earlier spans final | The last record never counts as complete | `ABlackoutIsProvisionalWhileItsCountOfPacketsGrows` |
+| `gap_packets` from 67 to 255 | A blackout's packets are reported in steps, and are divided among its spans. The first step made the earlier spans final | The last record never counts as complete, and neither does one without a release: each epoch of a blackout has its own count | `ABlackoutIsProvisionalWhileItsCountOfPacketsGrows`, `ABlackoutIsProvisionalAfterThePacketsOfItsFirstEpochAreCounted` |
 | `gap_packets` from 80 to 24, and a `last_mile` gap vanished | The end of a venue's outage was replicated at once, and the air segment that covers it only at its next checkpoint, up to 60 s later. Until then other nodes saw no published packets | A segment is published while it ends before the feed's last failure | `OtherRegionsLearnAtOnceWhatAnUnreachableVenueHasPublished` |
 | `gap_packets` from 0 to 2 | `publisher_lost` ended because `venue_unreachable` began, and the publisher had yet to give its account | Finality follows such events to the last one | `ALostPublisherKeepsItsGapProvisionalWhenItsIngestFailsToo` |
 | `gap_packets` from 51 to 50 | The checkpoint of a growing air segment divided a gap into two intervals, and each share was rounded | They are one interval if their cause is equal | `TheCheckpointOfAnAirSegmentChangesNoShareOfAGap` |

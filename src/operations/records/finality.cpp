@@ -18,8 +18,12 @@ bool may_continue(const Record& last, const Interval& last_interval, WallTime no
 // The first record to which a later span can assign missed packets: those of a blackout are counted only at its end.
 const Record* find_first_uncounted_record(std::span<const Record> series) {
   size_t index = series.size() - 1;
-  // The count of the last record can grow, and it is divided among all of them.
-  const auto is_counted = [&] { return series[index].gap_packets > 0 && index + 1 < series.size(); };
+  // The count of the last record can grow, and each epoch of a blackout has its own. Neither reaches beyond a release.
+  const auto is_counted = [&] {
+    const Record& record = series[index];
+    const bool had_packets = record.released_packets > 0 || record.state == DeliveryState::kOutput;
+    return had_packets && record.gap_packets > 0 && index + 1 < series.size();
+  };
   while (index > 0 && series[index].state != DeliveryState::kDelivering && !is_counted()) --index;
   return &series[index];
 }

@@ -447,7 +447,8 @@ void DeliveryReporter::enter_gap(Instant now, Cause cause, uint64_t packet_count
     if (was_releasing && last_mark_) {
       close_gap(*last_mark_, cause.state);
     } else {
-      start_span(now, cause.state);
+      // The cause of a gap is unknown for the time in which this process did not run.
+      start_span(cause.state == DeliveryState::kHost ? std::min(now, poll_time_) : now, cause.state);
     }
     if (is_link_fault) current_.edge = edge;
     current_.reason = cause.reason;

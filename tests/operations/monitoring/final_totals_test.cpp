@@ -102,6 +102,31 @@ TEST_F(FinalTotalsTest, ABlackoutIsProvisionalWhileItsCountOfPacketsGrows) {
   EXPECT_TRUE(get_totals(query)["provisional"]);
 }
 
+TEST_F(FinalTotalsTest, ABlackoutIsProvisionalAfterThePacketsOfItsFirstEpochAreCounted) {
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  run_for(5s);
+  const RecordQuery query = end_period();
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(2s);
+  start_span(subscribers_[1], DeliveryState::kNetwork);
+  subscribers_[1].closed_spans.back().gap_packets = 10;
+  run_for(5s);
+  EXPECT_TRUE(get_totals(query)["provisional"]);
+}
+
+// Known issue. An outage of the edge explains the holder's gap until a delay and 5 s after its end.
+TEST_F(FinalTotalsTest, ACutThatOutlastsAnOutageOfTheEdgeIsTheHoldersFromThenOn) {
+  keepers_.erase("b-edge");
+  run_for(config_->delay);
+  start_span(subscribers_[1], DeliveryState::kLastMile);
+  run_for(2s);
+  start_node("b-edge");
+  run_for(20s);
+  start_span(subscribers_[1], DeliveryState::kDelivering);
+  const double network_seconds = get_totals(end_period())["gap_seconds_by_cause"]["network"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(network_seconds, to_seconds(config_->delay + 4s)), "network_seconds");
+}
+
 // The report with which the gateways first dated the subscription had the longer transit.
 TEST_F(FinalTotalsTest, ARestartedGatewayKeepsTheDatesOfFinishedSpans) {
   const RecordQuery query = end_period();

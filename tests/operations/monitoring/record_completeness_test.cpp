@@ -1,4 +1,6 @@
 // An archive can tell whether it has all records of a period.
+#include <gtest/gtest-spi.h>
+
 #include "operations/records/record_coverage.h"
 #include "tests/operations/monitoring/record_network.h"
 
@@ -174,6 +176,23 @@ TEST_F(RecordCompletenessTest, ARegionThatCrashesBeforeItNoticesTheLossOfTheArch
   run_for(10s);
   EXPECT_EQ(create_report({.client = "brief"})["clients"][0]["released_packets"], 7);
   EXPECT_TRUE(is_complete());
+}
+
+// Known issue. The loss of a disk looks like any crash of one gateway.
+TEST_F(RecordCompletenessTest, ASubscriptionThatOnlyALostDiskHadIsBilledOrMakesTheReportIncomplete) {
+  is_cut_ = [](const std::string& from, const std::string& to) {
+    return from == "b-gateway-1" ? to != "b-edge" : from == "b-edge" && to == "b-gateway-0";
+  };
+  const DeliveryReport report{9, "feed", 1s, true, {{0, DeliveryState::kDelivering, 0s, 1s, "", 7}}};
+  forward_report({"brief", "b-edge", 9}, encode_message(report));
+  run_for(1s);
+  ASSERT_THAT(keepers_.at("b-gateway-1").get_ledger().find_record({{"brief", 9}, 0}), testing::NotNull());
+  start_node("b-gateway-1");
+  start_node("b-edge");
+  is_cut_ = [](auto&, auto&) { return false; };
+  run_for(15s);
+  const bool is_loss_hidden = create_report({.client = "brief"})["clients"].empty() && is_complete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_hidden), "is_loss_hidden");
 }
 
 TEST_F(RecordCompletenessTest, ARegionThatRestartsWithoutItsSpoolsIsIncompleteThroughoutItsInterruption) {

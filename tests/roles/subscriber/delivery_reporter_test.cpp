@@ -201,6 +201,16 @@ TEST_F(DeliveryReporterTest, AStoredReportIsNotSentAfterItsTotalsAreFinal) {
   EXPECT_TRUE(resender.get_reports().empty());
 }
 
+TEST_F(DeliveryReporterTest, AFreezeDuringAnOutageIsTheHostsFromItsStart) {
+  reporter_.on_signal_changed(now_, false);
+  run_for(2s, false);
+  now_ += 10s;
+  reporter_.note_lateness(now_, 10s);
+  run_for(1s, false);
+  ASSERT_EQ(spans_.at(3).state, kHost);
+  EXPECT_GE(spans_.at(3).end - spans_.at(3).start, 10s);
+}
+
 TEST_F(DeliveryReporterTest, TheAccountExpiresBeforeADayWithoutAnAcknowledgement) {
   EXPECT_TRUE(reporter_.is_account_expiring(now_ + kMaxUnsentSpanAge - kMaxSpanDuration));
   now_ += 20h;
