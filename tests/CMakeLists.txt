@@ -86,6 +86,7 @@ if(NOT FEEDRELAY_SANITIZERS)
   add_seed_search_test(port-change-on-narrow-link ${regression_directory}/port-change-on-narrow-access-link.toml
                        "packets were missed")
   foreach(name all-but-one-edge-fail choked-ingest-on-narrow-venue-links
+               processes-share-narrow-link edge-and-standby-lack-cpu
                one-narrow-detour-left slow-uplinks-with-short-delay
                policed-sites-during-shortage impaired-gateway-on-narrow-paths
                takeover-backlog-on-narrow-access-link loss-bursts-on-slow-feeds

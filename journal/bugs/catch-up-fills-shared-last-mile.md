@@ -42,3 +42,8 @@ Generated cuts of 0.4 to 4 s, with two or four feeds, delays of 1.5 or 2.5 s, ro
 
 **Still open.** Of those 90 cases (1.27 to 1.41 times the rate, long queues, mostly a delay of 1.5 s), 11 miss packets. Separate processes share the link by their allowances and not by
 their deadlines: one whose credit is unlimited keeps a queue of 140 ms, behind which the one that lags most gets 70% of its feed's rate.
+The test is `scenarios.expected_failures/processes-share-narrow-link`.
+
+Its trace shows another cause, which was not attempted. The cut ends with 100 ms of margin, so nothing is skipped, and the first batches hold 0.3 s of each feed.
+Behind them the edge is silent for longer than the failure timeout. The subscriber moves three times, and each move requests again what is still in the queue.
+A silence that the subscriber's own backlog explains should start no move.

@@ -19,3 +19,4 @@ Later traces of two related cases, without an attempt:
   Letting that offer override the report was not tried: one lost probe during a real shortage gives the same offer, and would start every subscriber's search.
 - If both edges of a subscriber lack CPU time, it takes the whole region for short, and never searches. Only edges with double ticks answer probes as busy, so a probe cannot tell the two cases apart.
   With half of the edges impaired, 2 of 40 generated scenarios missed packets.
+  The test is `scenarios.expected_failures/edge-and-standby-lack-cpu`.
