@@ -69,6 +69,8 @@ def test_a_frozen_subscriber_is_never_fine_and_is_found_by_keyboard(browser, net
     assert "affecting 007\n" in run_feedrelay("status", "--config", network.config_path, expected_status=1).stdout
     assert [(gap["client"], gap["cause"]) for gap in list_gaps(network.config_path)] == [("007", "unreported")]
 
+    # A stall of the host meanwhile puts the other holder's link first for a few seconds.
+    wait_for_outage(browser, "unreported", ["007"])
     ActionChains(browser).send_keys(Keys.TAB, Keys.ENTER).perform()
     network.processes["007"].send_signal(signal.SIGCONT)
     [gap] = wait_for_ended_gaps(network, 1)
