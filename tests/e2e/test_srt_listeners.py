@@ -160,6 +160,52 @@ def test_receivers_leave_an_edge_without_gateways_only_if_the_other_edge_has_one
         wait_until(lambda: read_state(network, other_edge) == "connected", "the other edge is connected")
 
 
+def test_a_suspended_listener_moves_only_if_the_other_edge_has_room(network):
+    enable_srt(network)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}")
+    grant_urls(network, "holder")
+    network.start_nodes()
+    # 2 Mbit/s, because an edge's spare capacity serves a subscription that has lost its share.
+    player = UdpPlayer([index.to_bytes(4, "big") * 325 for index in range(2000)], 10, start_publisher(network))
+    with player, UdpRecorder() as received:
+        listener = start_listener(network, received, port)
+        edge = wait_until(lambda: find_connected_edge(network), "an edge is connected")
+        (other_edge,) = set(SRT_PORTS) - {edge}
+        wait_until(lambda: received.datagrams, "the listener has packets")
+        for name in SRT_PORTS:
+            network.edit_config(f'name = "{name}"\n', f'name = "{name}"\nuplink_mbps = 0.3\n')
+        reload_edges(network)
+        time.sleep(7)  # The delay, and the 3 s for which a suspension moves nobody.
+        assert listener.poll() is None
+        network.edit_config(f'name = "{other_edge}"\nuplink_mbps = 0.3\n', f'name = "{other_edge}"\n')
+        reload_edges(network)
+        listener.wait(timeout=20)
+        received.datagrams.clear()
+        start_listener(network, received, port)
+        wait_until(lambda: received.datagrams, "the listener has packets again")
+        assert read_state(network, other_edge) == "connected"
+
+
+def test_a_listener_keeps_its_connection_when_a_renewed_grant_expires(network):
+    enable_srt(network)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}")
+    network.start_nodes()
+    with play_feed(network), UdpRecorder() as received:
+        listener = start_listener(network, received, port)
+        expiry = int(time.time()) + 13
+        options = ["--not-before", "0", "--max-subscriptions", "1"]
+        grant_urls(network, "holder", *options, "--expires", expiry)
+        wait_until(lambda: received.datagrams, "the listener has packets")
+        grant_urls(network, "holder", *options)
+        wait_until(lambda: time.time() > expiry + 3, "the packets from before the expiry are released")
+        count = len(received.datagrams)
+        wait_until(lambda: len(received.datagrams) > count + 50 or listener.poll() is not None, "packets continue")
+        assert listener.poll() is None
+    assert read_client_totals(network, "holder")["subscriptions"] == 1
+
+
 def test_no_second_edge_calls_after_a_renewal_for_other_edges_or_a_change_of_address(network):
     holder = "l4"  # Its hash selects edge-3.
     enable_srt(network)

@@ -144,8 +144,7 @@ Result<> RelayHost::run(RelayHooks hooks) {
         [this, index](Instant now) {
           NodeStatus status = relay_.get_status(now, index);
           if (index == 0 && hooks_.list_publishers) status.publishers = hooks_.list_publishers(now);
-          if (srt_ && status.admission && !status.admission->edges.empty())
-            srt_->set_has_gateway(now, status.admission->edges.front().is_live);
+          if (srt_ && status.admission) srt_->set_admission_status(now, *status.admission);
           return status;
         },
         [&tuner](const NodeSample& sample) { tuner.apply_sample(sample); });

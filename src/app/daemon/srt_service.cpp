@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "control/admission/protocol/admission_policy.h"
 #include "platform/host_environment.h"
 #include "platform/socket_errors.h"
 
@@ -64,6 +65,15 @@ Node& SrtService::attach_worker(size_t worker_index, Node& worker) {
 void SrtService::set_config(const std::shared_ptr<const NetworkConfig>& config) {
   for (size_t index = 0; index < shards_.size(); ++index)
     workers_.post(index, [this, index, config](Instant now) { shards_[index]->server.set_config(now, config); });
+}
+
+void SrtService::set_admission_status(Instant now, const AdmissionStatus& status) {
+  if (status.edges.empty()) return;
+  const EdgeLoadStatus& edge = status.edges.front();
+  edge_monitor_.set_has_gateway(now, edge.is_live);
+  const bool is_available = edge.is_live && !edge.is_draining && !edge.is_saturated && status.suspensions.empty();
+  edge_monitor_.set_spare_rate(is_available ? std::max(edge.uplink_rate * kTargetFill - edge.load, DataRate{})
+                                            : DataRate{});
 }
 
 void SrtService::close_sessions() {

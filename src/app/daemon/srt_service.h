@@ -26,7 +26,7 @@ class SrtService {
 
   // The rest are callable from any thread.
   void set_config(const std::shared_ptr<const NetworkConfig>& config);
-  void set_has_gateway(Instant now, bool has_gateway) { edge_monitor_.set_has_gateway(now, has_gateway); }
+  void set_admission_status(Instant now, const AdmissionStatus& status);
   void close_sessions();
   SrtServerStatus get_status() const;
   void write_status(StatusReport& report) const;

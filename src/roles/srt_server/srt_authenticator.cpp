@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the cost of a wrong passphrase.
 constexpr size_t kMaxAttemptCount = 16;
+// An output changes to a renewal this long before its grant ends. Plans are renewed every second.
+constexpr Duration kRenewalLead = 3s;
 
 }  // namespace
 
@@ -52,7 +54,8 @@ std::vector<std::shared_ptr<const SrtGrant>> SrtAuthenticator::list_grants(const
   return grants;
 }
 
-// The oldest valid grant, so that both edges keep choosing the same one when another is issued.
+// The oldest valid grant, so that both edges keep choosing the same one when another is issued. One that is about
+// to end comes last.
 SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin& login, const OutputConfig& output) {
   const bool has_any_grant = !edge_.get_revocations().list_srt_grants(login.holder).empty();
   if (!has_any_grant && reported_holders_.insert(login.holder).second)
@@ -68,10 +71,13 @@ SrtLoginResult SrtAuthenticator::authorize_output(WallTime time, const SrtLogin&
     return find_period(get_identity(*grant), login.feed, FeedUse::kLive, time).value_or(Period{}).start > time;
   });
   if (grants.empty()) return tl::unexpected(SrtRefusal{SrtRejection::kForbidden, "grant_not_started"});
-  SrtAuthentication result{
-      *std::ranges::min_element(grants, {},
-                                [](const auto& grant) { return grant->credentials.get_identity().issue_time; }),
-      login.output_keys};
+  const auto get_order = [&](const std::shared_ptr<const SrtGrant>& grant) {
+    const Identity identity = get_identity(*grant);
+    const WallTime end = find_period(identity, login.feed, FeedUse::kLive, time).value_or(Period{}).end;
+    return std::pair(std::min(end, identity.expiry) <= time + kRenewalLead,
+                     grant->credentials.get_identity().issue_time);
+  };
+  SrtAuthentication result{*std::ranges::min_element(grants, {}, get_order), login.output_keys};
   if (!result.keys && !output.passphrase.empty()) result.keys = SrtKeys::generate(output.passphrase, output.key_bytes);
   return result;
 }

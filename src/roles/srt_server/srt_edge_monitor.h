@@ -33,10 +33,12 @@ class SrtEdgeMonitor {
 
   void set_has_gateway(Instant now, bool has_gateway);
   bool is_isolated();
+  // Sets the declared bitrate that this edge could add.
+  void set_spare_rate(DataRate spare_rate);
   // Sets what queries for `output_id` get. Nullopt if this edge is not responsible for that output.
   void set_output_state(uint64_t output_id, std::optional<SrtOutputState> state);
 
-  // The following two send a query to each of `edges` from `local_address`, at most once per kQueryInterval.
+  // The following three send a query to each of `edges` from `local_address`, at most once per kQueryInterval.
   // The recent states of those that are responsible for `output_id`, which is not 0.
   std::vector<SrtOutputState> query_output(Instant now, Network& network, const SocketAddress& local_address,
                                            std::span<const SocketAddress> edges, uint64_t output_id);
@@ -44,6 +46,10 @@ class SrtEdgeMonitor {
   // time.
   bool has_better_edge(Instant now, Network& network, const SocketAddress& local_address,
                        std::span<const SocketAddress> edges);
+  // True if this edge has no spare `bitrate`, and one of `edges` has. That edge then counts as having so much less
+  // until the receiver has had the time to reach it.
+  bool reserve_other_edge(Instant now, Network& network, const SocketAddress& local_address,
+                          std::span<const SocketAddress> edges, DataRate bitrate);
 
   // `message` is the body of a packet of kMessageType. No reply is larger than its query.
   void receive_message(Instant now, Network& network, const Route& route, Bytes message);
@@ -56,12 +62,16 @@ class SrtEdgeMonitor {
     Instant reply_time = kLongAgo;
     Instant isolation_time = kLongAgo;  // Of the last reply without a gateway.
     std::optional<SrtOutputState> output;
+    DataRate spare_rate;
+    DataRate reserved_rate;
+    Instant reservation_end = kLongAgo;
   };
 
-  const Inquiry& send_query(Instant now, Network& network, const Route& route, uint64_t output_id);
+  Inquiry& send_query(Instant now, Network& network, const Route& route, uint64_t output_id);
 
   std::mutex mutex_;
   Instant isolation_start_ = kNever;
+  DataRate spare_rate_;
   std::map<uint64_t, SrtOutputState> outputs_;
   std::map<std::pair<uint64_t, SocketAddress>, Inquiry> inquiries_;  // By output ID, or 0, and edge.
   Instant expiry_time_ = kLongAgo;

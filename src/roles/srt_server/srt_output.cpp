@@ -38,7 +38,7 @@ void SrtOutput::set_plan(Instant now, std::optional<SrtOutputPlan> plan, SrtOutp
   obstacle_ = obstacle;
   state_time_ = std::min(state_time_, now);
   if (state_.stage == Stage::kAccepted && !plan) end_connection(now);
-  if (state_.stage != Stage::kProposed) return;
+  if (state_.stage == Stage::kAccepted || (state_.stage == Stage::kConfirmed && !plan)) return;
   const bool has_same_grant = plan && plan_ && plan->authentication.grant == plan_->authentication.grant;
   plan_ = std::move(plan);
   if (has_same_grant) return;

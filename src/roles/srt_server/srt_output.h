@@ -38,7 +38,7 @@ class SrtOutput {
   SrtOutput(const SrtOutput&) = delete;
   ~SrtOutput();
 
-  // Nullopt if this edge must not call. An open connection keeps its plan.
+  // Nullopt if this edge must not call. A call keeps its plan, and so does a connection that gets none.
   void set_plan(Instant now, std::optional<SrtOutputPlan> plan, SrtOutputObstacle obstacle = {});
   // The current addresses of the other edges of get_plan's grant, and of the edges that may use another grant.
   void set_edges(std::vector<SocketAddress> partners, std::vector<SocketAddress> other_candidates);

@@ -21,7 +21,9 @@ constexpr Duration kMaxRequestAge = 2s;
 // After admission has refused a caller for lack of CPU time, none is admitted for this long.
 constexpr Duration kSaturationPause = 250ms;
 constexpr Duration kRefusalLogInterval = 1s;
-constexpr Duration kIsolationReviewInterval = 250ms;
+constexpr Duration kReviewInterval = 250ms;
+// A shorter suspension moves no receiver.
+constexpr Duration kSuspensionTimeout = SrtEdgeMonitor::kIsolationTimeout;
 
 // An IPv6 host has a whole /64.
 std::array<uint8_t, 16> get_host_prefix(SocketAddress address) {
@@ -115,7 +117,7 @@ void SrtServer::receive_from_callers(Instant now, const Route& route, std::span<
 // The second round lets each side answer the other without waiting for the next wake-up.
 Instant SrtServer::poll(Instant now) {
   Instant deadline = kNever;
-  const Instant review_deadline = review_isolation(now);
+  const Instant review_deadline = review_receivers(now);
   for (int round = 0; round < 2 && (round == 0 || !worker_queue_.is_empty()); ++round) {
     worker_queue_.deliver_datagrams([&](uint32_t id, std::span<const Datagram> datagrams) {
       worker_->receive(now, {.remote = make_local_address(id)}, datagrams);
@@ -267,21 +269,32 @@ SrtSession* SrtServer::find_session(uint32_t socket_id) const {
   return entry != sessions_by_id_.end() ? entry->second : nullptr;
 }
 
-// Keepalives would hold a receiver at an edge that has nothing to send. If the other edge has no gateway either, the
-// receiver stays, because it may never call again. A group uses its other member anyway.
-Instant SrtServer::review_isolation(Instant now) {
+// Keepalives would hold a receiver at an edge that has nothing to send. A group uses its other member anyway.
+Instant SrtServer::review_receivers(Instant now) {
   if (sessions_.empty()) return kNever;
-  if (now < isolation_review_time_) return isolation_review_time_;
-  isolation_review_time_ = now + kIsolationReviewInterval;
-  if (!edge_monitor_.is_isolated()) return isolation_review_time_;
+  if (now < review_time_) return review_time_;
+  review_time_ = now + kReviewInterval;
+  const bool is_isolated = edge_monitor_.is_isolated();
   for (const auto& session : sessions_) {
-    if (session->get_group_member() == nullptr && session->get_sender() != nullptr &&
-        edge_monitor_.has_better_edge(now, caller_network_, options_.listen_address,
-                                      list_other_edges(session->get_grant().edges)) &&
-        session->get_last_slot() < now)
-      session->close(now, "edge_isolated", "edge_isolated");
+    if (!is_isolated && session->get_suspension_time() == kNever) continue;
+    if (session->get_group_member() != nullptr || session->get_sender() == nullptr || session->is_closed()) continue;
+    if (const std::string_view reason = find_move_reason(now, *session); !reason.empty())
+      session->close(now, std::string(reason), reason);
   }
-  return isolation_review_time_;
+  return review_time_;
+}
+
+// Empty unless the grant's other edge would serve the receiver, because it may never call again.
+std::string_view SrtServer::find_move_reason(Instant now, const SrtSession& session) {
+  const std::vector<SocketAddress> edges = list_other_edges(session.get_grant().edges);
+  if (edge_monitor_.has_better_edge(now, caller_network_, options_.listen_address, edges) &&
+      session.get_last_slot() < now)
+    return "edge_isolated";
+  const FeedConfig* feed = config_->find_feed(session.get_feed());
+  if (feed != nullptr && session.get_suspension_time() <= now - kSuspensionTimeout &&
+      edge_monitor_.reserve_other_edge(now, caller_network_, options_.listen_address, edges, feed->bitrate))
+    return "edge_overloaded";
+  return "";
 }
 
 Instant SrtServer::poll_sessions(Instant now) {

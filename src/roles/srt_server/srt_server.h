@@ -74,7 +74,8 @@ class SrtServer final : public Node {
   void add_session(Instant now, SrtSessionOptions options);
   void refuse_request(Instant now, const SrtRequest& request, const SrtRefusal& refusal);
   SrtSession* find_session(uint32_t socket_id) const;
-  Instant review_isolation(Instant now);
+  Instant review_receivers(Instant now);
+  std::string_view find_move_reason(Instant now, const SrtSession& session);
   Instant poll_sessions(Instant now);
   void record_end(Instant now, const SrtSession& session);
 
@@ -112,7 +113,7 @@ class SrtServer final : public Node {
   Instant next_log_time_ = kLongAgo;                                 // Of a refusal of an unauthenticated caller.
   const SrtOutputHost output_host_;
   std::vector<std::shared_ptr<SrtOutput>> outputs_;
-  Instant isolation_review_time_ = kLongAgo;
+  Instant review_time_ = kLongAgo;
   Instant plan_time_ = kNever;
   bool is_stopping_ = false;
 };

@@ -53,6 +53,8 @@ void SrtServer::update_plan(Instant now, SrtOutput& output, const SrtLoginResult
   const SrtOutputObstacle obstacle = plan ? SrtOutputObstacle::kNone : find_obstacle(result, grant_edges);
   output.set_plan(now, std::move(plan), obstacle);
   const std::optional<SrtOutputPlan>& current = output.get_plan();
+  if (SrtSession* session = find_session(output.get_socket_id()); session != nullptr && current)
+    session->replace_grant(now, current->authentication.grant);
   const bool needs_queries = current ? entries.size() > 1 : obstacle == SrtOutputObstacle::kEdgeIneligible;
   output.set_edges(
       current ? list_other_edges(current->authentication.grant->edges) : std::vector<SocketAddress>(),

@@ -85,6 +85,13 @@ void SrtSession::connect_listener(Instant now, SrtConnectionTerms terms) {
   deadline_ = subscriber_deadline_ = now;
 }
 
+void SrtSession::replace_grant(Instant now, std::shared_ptr<const SrtGrant> grant) {
+  if (grant == options_.authentication.grant) return;
+  subscriber_.replace_credentials(now, grant->credentials);
+  options_.authentication.grant = std::move(grant);
+  deadline_ = subscriber_deadline_ = now;
+}
+
 void SrtSession::receive_from_caller(Instant now, Duration wait, const SrtPacket& packet) {
   if (!sender_) return;
   sender_->receive(now, wait, packet);

@@ -38,6 +38,8 @@ class SrtSession final : private SubscriberListener {
   void receive_from_edge(Instant now, std::span<const Datagram> datagrams);
   // Of an outgoing session that is admitted: the listener has accepted the call.
   void connect_listener(Instant now, SrtConnectionTerms terms);
+  // Continues the subscription under `grant`, if that is another one.
+  void replace_grant(Instant now, std::shared_ptr<const SrtGrant> grant);
   // The caller has repeated its request.
   void repeat_acceptance(Instant now);
   void poll(Instant now);
@@ -51,6 +53,8 @@ class SrtSession final : private SubscriberListener {
   bool is_outgoing() const { return options_.is_outgoing; }
   // Of the newest released packet.
   Instant get_last_slot() const { return last_slot_; }
+  // The start of the current suspension, or kNever.
+  Instant get_suspension_time() const { return suspension_time_; }
   const SrtGrant& get_grant() const { return *options_.authentication.grant; }
   // Null unless the caller is a group.
   SrtGroupMember* get_group_member() const { return options_.group_member.get(); }
@@ -69,6 +73,10 @@ class SrtSession final : private SubscriberListener {
   void on_late_packet(Duration /*lateness*/) override { ++late_count_; }
   void on_epoch_changed(Instant /*now*/, EpochId /*epoch*/) override {}
   void on_signal_changed(Instant /*now*/, bool /*has_signal*/) override {}
+  void on_suspended(Instant now, const std::string& /*reason*/) override {
+    suspension_time_ = std::min(suspension_time_, now);
+  }
+  void on_resumed(Instant /*now*/) override { suspension_time_ = kNever; }
   OutputLosses get_output_losses() const override;
   std::optional<Duration> get_release_lead() const override { return release_lead_; }
   uint32_t get_host_id() const override { return options_.receiver_id; }
@@ -85,6 +93,7 @@ class SrtSession final : private SubscriberListener {
   std::optional<SrtSender> sender_;
   Subscriber subscriber_;
   Instant last_slot_ = kLongAgo;
+  Instant suspension_time_ = kNever;
   Instant verdict_deadline_;
   Instant subscriber_deadline_ = kLongAgo;
   Instant group_deadline_ = kNever;

@@ -63,6 +63,23 @@ TEST_F(SrtEdgeMonitorTest, AReceiverStaysWhileTheOtherEdgeIsIsolatedToo) {
   EXPECT_TRUE(poll_for_better_edge(2s));
 }
 
+TEST_F(SrtEdgeMonitorTest, OnlyAsManyReceiversMoveAsTheOtherEdgeHasRoomFor) {
+  const auto count_moves = [&](Duration duration) {
+    int count = 0;
+    for (const Instant end = network_.get_time() + duration; network_.get_time() < end; network_.run_for(250ms)) {
+      count += own_.monitor.reserve_other_edge(network_.get_time(), own_.host, own_.host.addresses[0],
+                                               other_.host.addresses, DataRate::from_mbps(10));
+    }
+    return count;
+  };
+  other_.monitor.set_spare_rate(DataRate::from_mbps(9));
+  EXPECT_EQ(count_moves(2s), 0);
+  other_.monitor.set_spare_rate(DataRate::from_mbps(25));
+  EXPECT_EQ(count_moves(2s), 2);
+  own_.monitor.set_spare_rate(DataRate::from_mbps(10));
+  EXPECT_EQ(count_moves(10s), 0);
+}
+
 TEST_F(SrtEdgeMonitorTest, AnOutputsStateNeedsARecentReplyWithTheNonce) {
   const SrtOutputState state{SrtMemberState::Stage::kConfirmed, UINT64_MAX};
   other_.monitor.set_output_state(kOutputId, state);

@@ -33,6 +33,12 @@ class PinnedSelector final : public EdgeSelector {
   }
 
   void remove_peer(Instant now, PeerId /*peer*/, CloseReason reason) override {
+    // Subscriber::replace_credentials ends the connection in this way.
+    if (reason == CloseReason::kClosedByPeer && !is_finished_ && std::exchange(may_reconnect_, false)) {
+      peer_.reset();
+      send_time_ = kNever;
+      return;
+    }
     refuse(now, reason == CloseReason::kRevoked            ? "certificate_revoked"
                 : reason == CloseReason::kExpired          ? "certificate_expired"
                 : reason == CloseReason::kHandshakeTimeout ? get_reason_name(Denial::kCpuSaturated)
@@ -57,6 +63,7 @@ class PinnedSelector final : public EdgeSelector {
                now >= answer_deadline_) {
       refuse(now, get_reason_name(reply->denial));
     }
+    may_reconnect_ = is_accepted_;
   }
 
   Instant poll(Instant now) override {
@@ -94,6 +101,7 @@ class PinnedSelector final : public EdgeSelector {
   Instant answer_deadline_ = kNever;
   Denial suspension_ = Denial::kNone;
   bool is_accepted_ = false;
+  bool may_reconnect_ = false;  // The current connection has had a reply since the acceptance.
   bool is_finished_ = false;
 };
 
