@@ -24,6 +24,9 @@ BUGS = {
     "delivery_records_exceed_documented_memory": "gateways and archives hold a day of all regions' records",
     "shared_host_search_misses_packets": "on a shared host, the next standby is dialled after up to 10 s",
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
+    "switch_during_delay_change_pauses_output": "a switch is scheduled by a slot, which a change of the delay moves",
+    "failed_recording_blocks_site_restart": "only an output that has failed in this process may fail to open",
+    "repeated_amend_after_restore_regrants_feed": "a pending amendment does not record the version that it extends",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
 }
