@@ -15,4 +15,5 @@ credentials through `Subscriber::replace_credentials`. For that, the pinned sele
 **Cost.** One handshake inside the edge, and one lookup at the gateways, per renewal.
 
 **Still open.** A revocation gives no notice, and a renewal that names other edges, or starts only at the expiry, cannot continue
-the subscription. Those disconnect the listener as before.
+the subscription. Those disconnect the listener as before. `test_a_listener_keeps_its_connection_when_a_renewed_grant_is_revoked`
+is an expected failure.

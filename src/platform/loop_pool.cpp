@@ -36,8 +36,9 @@ LoopPool::~LoopPool() {
 
 void LoopPool::add_loop(EventLoop& loop, LoopCallbacks callbacks) {
   const Lock lock(mutex_);
-  watch_input(entries_.emplace_back(Entry{&loop, std::move(callbacks)}), EPOLL_CTL_ADD);
+  // First, so that its std::system_error leaves the pool unchanged.
   if (threads_.empty()) threads_.emplace_back([this] { run_main_thread(); });
+  watch_input(entries_.emplace_back(Entry{&loop, std::move(callbacks)}), EPOLL_CTL_ADD);
   add_helper_thread();
   if (busy_time_) set_helper_timeout(kHelperInterval);
   main_loop_.post([](Instant) {});

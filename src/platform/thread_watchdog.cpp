@@ -1,6 +1,7 @@
 #include "platform/thread_watchdog.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,11 +21,13 @@ constexpr Duration kMaxCheckInterval = 100ms;
 }  // namespace
 
 ThreadWatchdog::ThreadWatchdog(const SleepState& sleep, std::function<void()> wake, std::function<void()> on_running)
-    : sleep_(sleep),
-      wake_(std::move(wake)),
-      on_running_(std::move(on_running)),
-      thread_id_(gettid()),
-      thread_([this](const std::stop_token& stop) { watch_deadlines(stop); }) {}
+    : sleep_(sleep), wake_(std::move(wake)), on_running_(std::move(on_running)), thread_id_(gettid()) {
+  try {
+    thread_ = std::jthread([this](const std::stop_token& stop) { watch_deadlines(stop); });
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot create the watchdog of thread {}, which runs without one: {}", thread_id_, error.what());
+  }
+}
 
 void ThreadWatchdog::watch_deadlines(const std::stop_token& stop) const {
   pthread_setname_np(pthread_self(), "watchdog");

@@ -8,9 +8,12 @@ import shutil
 import signal
 import time
 import urllib.request
+from datetime import datetime, timedelta
 
 import pytest
 from local_network import describe_profile, read_events, run_feedrelay, wait_until
+from media_tools import UdpRecorder, find_free_port
+from test_srt_listeners import start_listener
 from video_site import format_outputs
 
 TOKEN = "0123456789abcdef-token"
@@ -206,3 +209,16 @@ def test_a_site_outlasts_its_own_copy_of_an_expiry_that_was_postponed_while_it_w
     site.network.start_nodes("edge-1", "edge-2")
     wait_until(lambda: site.process.poll() or len(site.list_events("accepted")) == 2, "the site has a verdict")
     assert site.process.poll() is None
+
+
+def test_a_site_finishes_the_srt_outputs_of_a_feed_concurrently(site):
+    ports = [find_free_port() for _ in range(4)]
+    with UdpRecorder() as received:
+        for port in ports:
+            start_listener(site.network, received, port)
+        site.start(*((f"decoder-{port}", "feed-0", f"srt://127.0.0.1:{port}?latency=3000") for port in ports))
+        wait_until(lambda: site.network.read_log("site").count("connected to 127.0.0.1") == 4, "all are connected")
+        assert site.network.stop_process("site") == 0
+    times = [datetime.fromisoformat(event["time"]) for event in site.list_events("delivery_record") if event["final"]]
+    # Each output waits for its latency, so one after another they would take 9 s from the first to the last.
+    assert len(times) == 4 and max(times) - min(times) < timedelta(seconds=6)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import signal
 import time
+import tomllib
 from datetime import datetime, timedelta, timezone
 
 import pytest
@@ -204,6 +205,23 @@ def test_a_listener_keeps_its_connection_when_a_renewed_grant_expires(network):
         wait_until(lambda: len(received.datagrams) > count + 50 or listener.poll() is not None, "packets continue")
         assert listener.poll() is None
     assert read_client_totals(network, "holder")["subscriptions"] == 1
+
+
+@pytest.mark.xfail(reason="the edge closes the subscription before the output has changed to the renewal")
+def test_a_listener_keeps_its_connection_when_a_renewed_grant_is_revoked(network):
+    enable_srt(network)
+    port = find_free_port()
+    add_output(network, f"127.0.0.1:{port}")
+    grant_urls(network, "holder", "--not-before", "0")
+    serial = tomllib.loads(network.config_path.read_text())["srt_grants"][0]["serial"]
+    network.start_nodes()
+    with UdpRecorder() as received:
+        listener = start_listener(network, received, port)
+        wait_until(lambda: find_connected_edge(network), "an edge is connected")
+        grant_urls(network, "holder", "--not-before", "0")
+        run_feedrelay("revoke", "--config", network.config_path, serial)
+        time.sleep(3)
+        assert listener.poll() is None
 
 
 def test_no_second_edge_calls_after_a_renewal_for_other_edges_or_a_change_of_address(network):

@@ -5,6 +5,7 @@
 #include "archive/save/directories.h"
 #include "platform/client_network.h"
 #include "platform/clock.h"
+#include "platform/system_call.h"
 
 namespace feedrelay {
 namespace {
@@ -38,9 +39,10 @@ void AbandonedSpoolSaver::run(const std::stop_token& stop) {
 }
 
 bool AbandonedSpoolSaver::save_spool(const std::filesystem::path& directory, const std::stop_token& stop) {
-  Result<std::unique_ptr<Disk>> disk = open_spool_directory(directory);
+  Result<std::unique_ptr<Disk>> disk = catch_system_error([&] { return open_spool_directory(directory); });
   if (!disk || *disk == nullptr) return true;
-  const Result<std::unique_ptr<ClientNetwork>> network = ClientNetwork::open(interfaces_);
+  const Result<std::unique_ptr<ClientNetwork>> network =
+      catch_system_error([this] { return ClientNetwork::open(interfaces_); });
   if (!network) return true;
   spdlog::info("saving the packets that another publisher left in {}", directory.string());
   {

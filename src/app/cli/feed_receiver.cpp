@@ -5,6 +5,7 @@
 #include <future>
 
 #include "media/common/write_deadline.h"
+#include "platform/async_call.h"
 #include "platform/real_time_priority.h"
 #include "platform/system_call.h"
 #include "platform/time_slice.h"
@@ -57,7 +58,7 @@ FeedReceiver::~FeedReceiver() {
 }
 
 void FeedReceiver::run_task(const EventLoop::Callback& task) {
-  if (!first_thread_.joinable()) return task(read_monotonic_clock());
+  if (!thread_.joinable()) return task(read_monotonic_clock());
   FEEDRELAY_CHECK(!is_stop_requested_);
   const auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
@@ -96,12 +97,12 @@ void FeedReceiver::change_entries(const std::function<void()>& change) {
 }
 
 Result<> FeedReceiver::start() {
-  if (first_thread_.joinable() || is_stop_requested_) return {};
+  if (thread_.joinable() || is_stop_requested_) return {};
   return catch_system_error([this]() -> Result<> {
     hosted_subscriber_.emplace(loop_, resources_.network->get_udp_network(), subscriber_);
     // After the subscriber's poller, so that it writes in the same iteration what the subscriber releases.
     delivery_poller_.emplace(loop_, [this](Instant now) { return poll_outputs(now); });
-    first_thread_ = std::thread([this] { wait_for_acceptance(); });
+    thread_ = std::thread([this] { wait_for_acceptance(); });
     return {};
   });
 }
@@ -124,8 +125,7 @@ void FeedReceiver::request_stop() {
 
 void FeedReceiver::join() {
   request_stop();
-  if (first_thread_.joinable()) first_thread_.join();
-  if (last_thread_.valid()) last_thread_.get().join();
+  if (thread_.joinable()) thread_.join();
 }
 
 Verdict FeedReceiver::get_verdict() const {
@@ -141,13 +141,25 @@ void FeedReceiver::wait_for_acceptance() {
     spdlog::info("feed \"{}\" is released at {} priority", feed_,
                  request_real_time_priority() ? "real-time" : "normal");
   });
-  const auto last_thread = std::make_shared<std::promise<std::thread>>();
-  last_thread_ = last_thread->get_future();
+  run_in_pool();
+  end_feed();
+}
+
+// This thread waits meanwhile, because the process may be unable to create another one for end_feed.
+void FeedReceiver::run_in_pool() {
   const auto get_max_input_wait = [this] {
     return subscriber_.get_feed().get_parameters().delay > kLongDelay ? kLongDelayBatchingInterval : 0s;
   };
-  pool_.add_loop(loop_, {get_max_input_wait,
-                         [this, last_thread] { last_thread->set_value(std::thread([this] { end_feed(); })); }});
+  const auto stop = std::make_shared<std::promise<void>>();
+  const std::future<void> future = stop->get_future();
+  try {
+    pool_.add_loop(loop_, {get_max_input_wait, [stop] { stop->set_value(); }});
+  } catch (const std::system_error& error) {
+    spdlog::warn("feed \"{}\" stays on its own thread, because the pool cannot create one: {}", feed_, error.what());
+    create_release_pool_options().prepare_thread();
+    return loop_.run();
+  }
+  future.wait();
 }
 
 void FeedReceiver::end_feed() {
@@ -179,10 +191,14 @@ Instant FeedReceiver::poll_outputs(Instant now) {
   return deadline;
 }
 
-// Finishing one output blocks, so all are flushed first.
+// Finishing an output blocks for its latency, so all are flushed first, and finish concurrently.
 void FeedReceiver::finish_outputs() {
   for_each_delivery(false, [](Delivery& delivery) { delivery.flush_queue(read_monotonic_clock()); });
-  for (const Entry& entry : entries_) entry.destination->finish_output(read_monotonic_clock());
+  std::vector<std::future<void>> completions;
+  completions.reserve(entries_.size());
+  for (const Entry& entry : entries_)
+    completions.push_back(start_async_call([&entry] { entry.destination->finish_output(read_monotonic_clock()); }));
+  for (std::future<void>& completion : completions) completion.get();
 }
 
 FeedSample FeedReceiver::create_sample(Instant now) {

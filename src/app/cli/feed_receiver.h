@@ -115,6 +115,7 @@ class FeedReceiver final : private SubscriberListener {
   };
 
   void wait_for_acceptance();
+  void run_in_pool();
   void start_releases(Instant now, EpochId epoch);
   void enter_epoch(Instant now, EpochId epoch);
   void end_feed();
@@ -173,8 +174,7 @@ class FeedReceiver final : private SubscriberListener {
   std::atomic<bool> was_accepted_ = false;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> awaits_profile_ = false;
-  std::thread first_thread_;
-  std::future<std::thread> last_thread_;  // Valid once first_thread_ has passed the loop to the pool.
+  std::thread thread_;
 };
 
 }  // namespace feedrelay

@@ -17,6 +17,7 @@
 #include "operations/records/record_files.h"
 #include "operations/records/record_keeper.h"
 #include "operations/records/record_set.h"
+#include "platform/async_call.h"
 #include "platform/clock.h"
 
 namespace feedrelay {
@@ -118,7 +119,7 @@ std::vector<Answer> collect_records(const std::vector<const NodeConfig*>& nodes,
   std::vector<std::pair<const NodeConfig*, std::future<Result<Answer>>>> requests;
   requests.reserve(nodes.size());
   for (const NodeConfig* node : nodes)
-    requests.emplace_back(node, std::async(std::launch::async, request_records, node));
+    requests.emplace_back(node, start_async_call([&request_records, node] { return request_records(node); }));
   std::vector<Answer> answers;
   for (auto& [node, request] : requests) {
     if (Result<Answer> answer = request.get()) {

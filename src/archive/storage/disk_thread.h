@@ -1,6 +1,7 @@
 // Threads that make blocking file system calls.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include <csignal>
@@ -15,9 +16,8 @@ std::thread start_disk_thread(Function function) {
   sigset_t host_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &host_signals);
-  std::thread thread(std::move(function));
-  pthread_sigmask(SIG_SETMASK, &host_signals, nullptr);
-  return thread;
+  const absl::Cleanup restore_signals = [&] { pthread_sigmask(SIG_SETMASK, &host_signals, nullptr); };
+  return std::thread(std::move(function));
 }
 
 }  // namespace feedrelay

@@ -1,5 +1,6 @@
 #include "archive/storage/threaded_disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include <array>
@@ -19,20 +20,13 @@ class ThreadedDisk final : public Disk {
  public:
   ThreadedDisk(std::unique_ptr<FileSystem> file_system, size_t reader_count, Duration write_poll_interval)
       : file_system_(std::move(file_system)), write_poll_interval_(write_poll_interval) {
+    absl::Cleanup stop_after_error = [this] { stop_threads(); };
     threads_.push_back(start_disk_thread([this] { run_jobs(get_queue(DiskQueue::kWrite)); }));
     while (threads_.size() <= reader_count)
       threads_.push_back(start_disk_thread([this] { run_jobs(get_queue(DiskQueue::kRead)); }));
+    std::move(stop_after_error).Cancel();
   }
-
-  ~ThreadedDisk() override {
-    {
-      const std::lock_guard lock(mutex_);
-      is_stopping_ = true;
-      get_queue(DiskQueue::kRead).jobs.clear();
-    }
-    for (Queue& queue : queues_) queue.condition.notify_all();
-    for (std::thread& thread : threads_) thread.join();
-  }
+  ~ThreadedDisk() override { stop_threads(); }
 
   void submit(DiskQueue queue, Job job) override {
     ++get_queue(queue).outstanding_count;
@@ -72,6 +66,16 @@ class ThreadedDisk final : public Disk {
   };
 
   Queue& get_queue(DiskQueue queue) { return queues_[static_cast<size_t>(queue)]; }
+
+  void stop_threads() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+      get_queue(DiskQueue::kRead).jobs.clear();
+    }
+    for (Queue& queue : queues_) queue.condition.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
 
   void run_jobs(Queue& queue) {
     pthread_setname_np(pthread_self(), "disk");

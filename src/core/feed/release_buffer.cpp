@@ -47,6 +47,11 @@ Duration get_burst_lead(const Epoch& epoch, const PacketHeader& first) {
   }
 }
 
+// Whatever the receiver's latency, the network keeps most of the current delay for its own repairs.
+Duration get_hole_lead(const EarlyRelease& early_release, const Feed& feed) {
+  return std::min(early_release.hole_lead, feed.get_parameters().delay / 6);
+}
+
 }  // namespace
 
 Instant ReleaseBuffer::poll(Instant now) {
@@ -233,7 +238,7 @@ Instant ReleaseBuffer::release_due_packets(Instant now, const Epoch& epoch) {
     const Packet& first = *ring.find(sequence);
     const Instant slot = epoch.get_slot(first);
     // Releasing early across a hole would give up a packet that can still arrive in time.
-    const Instant hole_deadline = early_release_                 ? slot - early_release_->hole_lead
+    const Instant hole_deadline = early_release_                 ? slot - get_hole_lead(*early_release_, feed_)
                                   : now - gap_time_ > kGapMemory ? slot + kLateRepairTimeout
                                                                  : slot - lead_;
     if (sequence != current_->next && hole_deadline > now) return hole_deadline;

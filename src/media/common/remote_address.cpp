@@ -48,9 +48,16 @@ void RemoteAddress::poll_lookup(Instant now) {
     // Unlike that of std::async, this future does not join its thread when it is destroyed.
     std::promise<std::vector<SocketAddress>> promise;
     lookup_ = promise.get_future();
-    std::thread([promise = std::move(promise), resolve = resolve_, host = host_]() mutable {
-      promise.set_value(resolve(host).value_or(std::vector<SocketAddress>()));
-    }).detach();
+    try {
+      std::thread([promise = std::move(promise), resolve = resolve_, host = host_]() mutable {
+        promise.set_value(resolve(host).value_or(std::vector<SocketAddress>()));
+      }).detach();
+    } catch (const std::system_error& error) {
+      lookup_ = {};
+      if (!std::exchange(has_lookup_failed_, true))
+        spdlog::warn("cannot create a thread to resolve host \"{}\": {}; still trying", host_, error.what());
+      return;
+    }
   }
   if (lookup_.wait_for(0s) != std::future_status::ready) return;
   const std::vector<SocketAddress> answer = lookup_.get();

@@ -13,6 +13,7 @@
 #include <mutex>
 #include <thread>
 
+#include "core/base/limited_log.h"
 #include "media/common/named_pipe.h"
 #include "media/common/write_deadline.h"
 #include "media/file/recording_output.h"
@@ -50,7 +51,7 @@ class PipeOutput final : public Output {
     // Each of these fails on the other kind of descriptor.
     fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
     setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kPipeBytes, sizeof kPipeBytes);
-    if (is_named_) thread_ = std::thread(&PipeOutput::watch_reader, this, std::move(watched_descriptor));
+    if (is_named_) start_watching(std::move(watched_descriptor));
     is_connected_ = true;
     return true;
   }
@@ -94,6 +95,15 @@ class PipeOutput final : public Output {
     has_reader_left_ = true;
   }
 
+  // Without the thread, only the next write notices that the reader has left.
+  void start_watching(FileDescriptor watched_descriptor) {
+    try {
+      thread_ = std::thread(&PipeOutput::watch_reader, this, std::move(watched_descriptor));
+    } catch (const std::system_error& error) {
+      log_limited(spdlog::level::warn, "cannot create a thread to watch the reader of \"{}\": {}", path_, error.what());
+    }
+  }
+
   void stop_watching() {
     if (!thread_.joinable()) return;
     eventfd_t count = 1;
@@ -104,7 +114,11 @@ class PipeOutput final : public Output {
   }
 
   void disconnect_reader(Instant now) {
-    eventfd_write(stop_event_.get(), 1);
+    if (thread_.joinable()) {
+      eventfd_write(stop_event_.get(), 1);
+    } else {
+      descriptor_ = {};
+    }
     is_connected_ = false;
     // The absence must be seen, so that the next reader starts at a keyframe.
     reopen_time_ = now + kReopenInterval;

@@ -120,14 +120,24 @@ class CacheWriter {
     return written.has_value();
   }
 
-  // Writes in the background, and repeats that until it succeeds.
+  // Writes in the background, and repeats that until it succeeds. If no thread can be created, the calling one makes
+  // one attempt.
   void request_write() {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     has_request_ = true;
     condition_.notify_one();
     if (std::exchange(is_writing_, true)) return;
     if (thread_.joinable()) thread_.join();
-    thread_ = start_disk_thread([this] { serve_requests(); });
+    try {
+      thread_ = start_disk_thread([this] { serve_requests(); });
+    } catch (const std::system_error&) {
+      while (std::exchange(has_request_, false)) {
+        lock.unlock();
+        write_snapshot();
+        lock.lock();
+      }
+      is_writing_ = false;
+    }
   }
 
  private:

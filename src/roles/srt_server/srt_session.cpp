@@ -44,8 +44,7 @@ Duration choose_release_lead(const SrtSessionOptions& options) {
 
 EarlyRelease choose_early_release(const SrtSessionOptions& options) {
   const Duration lead = choose_release_lead(options);
-  // Whatever the latency, the network keeps most of the delay for its own repairs.
-  return {lead, std::min(lead, options.delay / 2) / 3};
+  return {lead, lead / 3};
 }
 
 SubscriberOptions create_subscriber_options(const Environment& edge, const SrtSessionOptions& options) {

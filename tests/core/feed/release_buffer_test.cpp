@@ -132,6 +132,24 @@ TEST_F(ReleaseBufferTest, AlignedReleasesAreAtMultiplesOfTheGranularityAroundThe
                       "1032 packet 5", "1040 packet 6"}));
 }
 
+// The leads are those of an SRT session that began with a delay of 10 s.
+TEST_F(ReleaseBufferTest, AnEarlyReleaseLeavesMostOfTheCurrentDelayForRepairs) {
+  ReleaseBuffer early(feed, *this, 0s, 0s, EarlyRelease{3150ms, 1050ms});
+  const auto poll_until = [&](Duration end) {
+    for (; now < Instant{end}; now += 1ms) early.poll(now);
+  };
+  poll_until(4s);
+  merge_test_heartbeat(feed, kFirstEpoch, 4s, 5);
+  receive(0, 4000ms, true);
+  receive(2, 4000ms);
+  receive(4, 4000ms);
+  poll_until(4800ms);
+  receive(1, 4000ms);
+  poll_until(4900ms);
+  std::erase_if(log, [](const std::string& line) { return line.ends_with("lost") || line.ends_with("restored"); });
+  EXPECT_EQ(log, (Log{"4000 packet 0", "4800 packet 1", "4800 packet 2", "4834 gap 3-3", "4834 packet 4"}));
+}
+
 // A keyframe has 5,700 packets at 1 Gbit/s.
 TEST_F(ReleaseBufferTest, ReleasesAKeyframeOfAGigabitFeedEarlyEnoughToWriteItWithinItsSlot) {
   constexpr Sequence kFramePackets = 5700;
