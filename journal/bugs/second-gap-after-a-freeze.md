@@ -16,3 +16,6 @@ was wrong.
 **Test.** `AGapThatEndsWhileTheReportWaitsForRecordsIsOngoing`. The end-to-end test is unchanged, and has since passed in one run on a busy host.
 
 **Another failure of that run** was a race in `test_an_output_whose_receiver_leaves_is_an_outage`. It read the site's `/health`, a periodic sample, once, just after the gateway had shown the outage. It now waits for up to 1 s.
+
+**A third failure** of the first test, on a busy host, timed out at "the lookup survives a reload". A stall had given the other holder a gap 2 s before the key press, so its link probably came first.
+The test now waits again until only the frozen holder is listed. A model-run reviewer found its assertions unchanged.

@@ -59,6 +59,19 @@ def test_repeated_commands_reach_the_nodes_and_change_nothing_twice(network, tmp
     assert list_window_feeds(config_path, "tv") == [["day-1"], ["day-4"]]
 
 
+def test_a_repeated_amend_keeps_an_amendment_that_only_the_nodes_have(network, tmp_path):
+    network.grant_profile("tv", "--region", "west", "--feeds", "feed-0,other")
+    config_path = copy_operator_directory(network, tmp_path)
+    network.start_nodes()
+    amend(network.config_path, "tv", "--remove-feeds", "other")
+    network.kill_processes()
+    assert "repeat this command" in amend(config_path, "tv", "--priority", 5).stderr
+    network.start_nodes()
+    assert "every node has confirmed" in amend(config_path, "tv", "--priority", 5).stdout
+    assert list_window_feeds(config_path, "tv") == [["feed-0"]]
+    assert list_grants(config_path, "tv")[0]["priority"] == 5
+
+
 def test_a_repeated_import_fails_while_no_node_can_store_it(network):
     network.grant_profile("tv", *HOLDER_OPTIONS)
     for name in ("gateway-east", "gateway-west"):

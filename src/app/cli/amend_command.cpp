@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdio>
+#include <map>
 
 #include "app/cli/command.h"
 #include "app/cli/entry_distribution.h"
@@ -121,7 +122,29 @@ struct Revision {
   std::vector<Revocation> entries;     // Those that network.toml lacks.
   std::vector<Revocation> amendments;  // Of this command: one for each certificate.
   std::optional<Error> conflict;       // Set if one of them is of an earlier run, and may not be what this one names.
+  std::map<std::string, uint64_t> base_versions;  // By serial, as in find_pending_base_version.
 };
+
+// An amendment that no node has confirmed may derive from an outdated network.toml. If the nodes have one that it
+// lacks, it would undo that one.
+void discard_outdated_amendments(const std::string& config_path, std::span<const Revocation> node_entries,
+                                 std::vector<Revocation>& entries) {
+  for (const Revocation& node_entry : node_entries) {
+    const auto is_later = [&](const Revocation& entry) {
+      return entry.is_amendment() && entry.get_subject() == node_entry.get_subject() &&
+             entry.version > node_entry.version;
+    };
+    const auto is_outdated = [&](const Revocation& entry) {
+      return is_later(entry) && find_pending_base_version(config_path, entry).value_or(UINT64_MAX) < node_entry.version;
+    };
+    if (std::ranges::none_of(entries, is_outdated) || std::ranges::count(entries, node_entry) > 0) continue;
+    spdlog::warn(
+        "grant {} has an amendment at the nodes that network.toml lacks, so the unconfirmed changes since are "
+        "discarded, and this one is applied to the nodes' rights",
+        node_entry.serial);
+    std::erase_if(entries, is_later);
+  }
+}
 
 // `node_entries` count as if network.toml had them.
 Result<Revision> load_revision(const AmendOptions& options, const Authority& authority,
@@ -131,6 +154,7 @@ Result<Revision> load_revision(const AmendOptions& options, const Authority& aut
   const Result<std::vector<GrantRecord>> records = load_grant_records(options.config_path);
   if (!records) return tl::unexpected(records.error());
   const WallTime now = std::chrono::system_clock::now();
+  discard_outdated_amendments(options.config_path, node_entries, config->revocations);
   Revision revision{std::move(*config), issue_operator_credentials(authority, now)};
   const CertificateStates stored_states(revision.config);
   std::ranges::copy_if(node_entries, std::back_inserter(revision.entries),
@@ -145,16 +169,11 @@ Result<Revision> load_revision(const AmendOptions& options, const Authority& aut
 }
 
 // An amendment holds all rights, so one that starts from an older copy of network.toml would undo those since.
-Result<std::vector<Revocation>> fetch_node_entries(const Revision& revision) {
+Result<std::vector<Revocation>> fetch_node_entries(const Authority& authority, const Revision& revision) {
   std::vector<std::string> subjects = StateTarget{revision.certificates}.list_subjects();
   for (const Identity& identity : revision.certificates) subjects.push_back(format_amendment_subject(identity.serial));
-  return send_entries(revision.credentials, select_gateways(revision.config.nodes), subjects).map([&](const auto&) {
-    std::vector<Revocation> entries;
-    for (const std::string& subject : subjects) {
-      if (std::optional<Revocation> entry = revision.credentials.get_revocations().find_entry(subject))
-        entries.push_back(std::move(*entry));
-    }
-    return entries;
+  return fetch_entries(authority, select_gateways(revision.config.nodes), subjects).map([](FetchedEntries fetched) {
+    return std::move(fetched.entries);
   });
 }
 
@@ -165,6 +184,8 @@ Result<> sign_change(const AmendOptions& options, const RightsChange& change, co
   const uint64_t version = states.choose_amendment_version(revision.certificates, now);
   for (const Identity& identity : revision.certificates) {
     const Revocation* const current = states.get_signed_entries().find_entry(format_amendment_subject(identity.serial));
+    revision.base_versions[identity.serial] =
+        current != nullptr ? find_pending_base_version(options.config_path, *current).value_or(current->version) : 0;
     if (current != nullptr && is_pending_amendment(options.config_path, *current, identify_command(options, change))) {
       spdlog::warn(
           "grant {} has this change from an unconfirmed run, so it is only sent again; to apply it a second "
@@ -193,7 +214,10 @@ Result<> sign_change(const AmendOptions& options, const RightsChange& change, co
 
 Result<> store_revision(const std::string& config_path, const std::string& command, const Revision& revision) {
   for (const Revocation& amendment : revision.amendments) {
-    if (Result<> saved = save_pending_amendment(config_path, amendment, command); !saved) return saved;
+    if (Result<> saved =
+            save_pending_amendment(config_path, amendment, command, revision.base_versions.at(amendment.serial));
+        !saved)
+      return saved;
   }
   return revision.entries.empty() ? Result<>{} : store_entries(config_path, revision.entries);
 }
@@ -239,7 +263,7 @@ ExitStatus run_amend(const AmendOptions& options) {
     if (const Result<> valid = check_feed_patterns(revision->config, *patterns); !valid)
       return report_failure(ExitStatus::kBadUsage, valid.error());
   }
-  const Result<std::vector<Revocation>> node_entries = fetch_node_entries(*revision);
+  const Result<std::vector<Revocation>> node_entries = fetch_node_entries(*authority, *revision);
   if (!node_entries) return report_failure(ExitStatus::kFailure, node_entries.error());
 
   FileDescriptor lock = lock_config_directory(options.config_path);
