@@ -26,14 +26,19 @@ BUGS = {
     "only_feed_of_slow_site_is_not_suspended": "a site with one feed suspends nothing",
     "switch_during_delay_change_pauses_output": "a switch is scheduled by a slot, which a change of the delay moves",
     "failed_recording_blocks_site_restart": "only an output that has failed in this process may fail to open",
-    "repeated_amend_after_restore_regrants_feed": "a pending amendment does not record the version that it extends",
+    "shedding_gateways_lose_packets_of_other_feeds": "feeds miss packets while they move between full gateways",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
 }
 FIXED_BUGS = [
+    "edges_without_gateways_ignore_priority_order",
+    "ended_matches_keep_their_bandwidth_at_ingests",
+    "head_of_queue_loses_its_position",
     "lead_of_earlier_copy_is_lost",
     "match_ends_while_gateways_are_down",
+    "newcomers_overload_backbone",
     "outage_after_window_end_is_billed",
+    "repeated_amend_after_restore_regrants_feed",
     "replay_with_future_end_is_complete_early",
 ]
 

@@ -153,7 +153,7 @@ TEST(EdgeFailoverTest, TwoFaultsOnEdgesThatAreOftenLateCostNoPacket) {
 }
 
 TEST(EdgeFailoverTest, HeavyJitterOnOneEdgeAfterAnotherCostsNoPacket) {
-  for (int seed = 18; seed < 30; ++seed) {
+  for (int seed = 18; seed < 78; ++seed) {
     FailoverRegion region(2, seed * 100);
     Random random(seed);
     for (int index = 0; index < 4; ++index) {
