@@ -27,10 +27,14 @@ BUGS = {
     "switch_during_delay_change_pauses_output": "a switch is scheduled by a slot, which a change of the delay moves",
     "failed_recording_blocks_site_restart": "only an output that has failed in this process may fail to open",
     "shedding_gateways_lose_packets_of_other_feeds": "feeds miss packets while they move between full gateways",
+    "killed_failover_makes_replay_incomplete": "input that was written ahead is saved although a standby has covered it",
+    "replay_of_second_window_is_incomplete": "an epoch before the listed period of the grant counts as unknown",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
 }
 FIXED_BUGS = [
+    "copies_exhaust_gateway_budget",
+    "copy_request_blocks_queue",
     "edges_without_gateways_ignore_priority_order",
     "ended_matches_keep_their_bandwidth_at_ingests",
     "head_of_queue_loses_its_position",
@@ -38,8 +42,10 @@ FIXED_BUGS = [
     "match_ends_while_gateways_are_down",
     "newcomers_overload_backbone",
     "outage_after_window_end_is_billed",
+    "removed_feeds_delay_switch",
     "repeated_amend_after_restore_regrants_feed",
     "replay_with_future_end_is_complete_early",
+    "slow_feed_blocks_fast_feed",
 ]
 
 

@@ -429,7 +429,8 @@ class Directory final : public RelayAdmissionService {
   // A queued request keeps lower priorities waiting, which gains it nothing unless they would take the room it needs.
   bool may_wait(const Client& client, Denial denial) const {
     if (denial == Denial::kRegionFull || denial == Denial::kEdgeFull) return fits_empty_region(client.bitrate);
-    return denial != Denial::kSubscriptionLimit && (denial != Denial::kUplinkSaturated || has_upstream_room(client));
+    if (denial != Denial::kUplinkSaturated) return denial != Denial::kSubscriptionLimit;
+    return has_upstream_room(client) && feed_budget_.find_eligible_edges(get_feed_key(client.request.feed)) == nullptr;
   }
 
   Denial check_request(Instant now, const Client& client) const {
@@ -453,8 +454,10 @@ class Directory final : public RelayAdmissionService {
     if (const Denial denial = check_request(now, client); denial != Denial::kNone) return denial;
     if (!pacer_.can_place()) return Denial::kCpuSaturated;
     PlacementQuery query{now, get_feed_key(client.request.feed), client.bitrate, client.request.excluded_edges};
+    query.eligible_edges = feed_budget_.find_preferred_edges(query.feed);
+    EdgeView* edge = query.eligible_edges != nullptr ? select_primary_edge(region_, query) : nullptr;
     query.eligible_edges = feed_budget_.find_eligible_edges(query.feed);
-    EdgeView* edge = select_primary_edge(region_, query);
+    if (edge == nullptr) edge = select_primary_edge(region_, query);
     if (edge == nullptr && !query.excluded_edges.empty()) {
       query.excluded_edges = {};
       edge = select_primary_edge(region_, query);

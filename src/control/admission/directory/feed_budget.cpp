@@ -12,10 +12,11 @@ constexpr DataRate kRoundingMargin{1};
 void FeedBudget::set_config(const NetworkConfig& config, std::string_view region) {
   limits_ = compute_upstream_limits(config, region);
   bitrates_.clear();
-  for (const FeedConfig& feed : config.feeds) bitrates_[get_feed_key(feed.name)] = feed.bitrate;
+  declared_rate_ = {};
+  for (const FeedConfig& feed : config.feeds) declared_rate_ += bitrates_[get_feed_key(feed.name)] = feed.bitrate;
   carriers_.clear();
   source_loads_.assign(limits_.sources.size(), {});
-  gateway_load_ = {};
+  gateway_load_ = carried_rate_ = {};
   update_time_ = kLongAgo;
 }
 
@@ -25,7 +26,7 @@ void FeedBudget::update_copies(Instant now, const RegionView& region, const Clai
   update_time_ = now;
   carriers_.clear();
   source_loads_.assign(limits_.sources.size(), {});
-  gateway_load_ = {};
+  gateway_load_ = carried_rate_ = {};
   for (const EdgeView& edge : region.get_edges()) {
     if (!edge.peer || !edge.is_live(now)) continue;
     for (const FeedKey feed : edge.report.feeds) add_copy(feed, *edge.peer);
@@ -49,6 +50,7 @@ void FeedBudget::add_copy(FeedKey feed, PeerId edge) {
   if (!edges.insert(edge).second) return;
   gateway_load_ += get_bitrate(feed);
   if (edges.size() > 1) return;
+  carried_rate_ += get_bitrate(feed);
   for (size_t index = 0; index < limits_.sources.size(); ++index) {
     if (limits_.sources[index].feeds.contains(feed)) source_loads_[index] += get_bitrate(feed);
   }
@@ -72,6 +74,12 @@ bool FeedBudget::has_room(FeedKey feed, PeerId edge) const {
 const std::set<PeerId>* FeedBudget::find_eligible_edges(FeedKey feed) const {
   const auto entry = carriers_.find(feed);
   return entry != carriers_.end() && !has_room_for_copy(feed) ? &entry->second : nullptr;
+}
+
+const std::set<PeerId>* FeedBudget::find_preferred_edges(FeedKey feed) const {
+  const auto entry = carriers_.find(feed);
+  const DataRate load = gateway_load_ + get_bitrate(feed) + declared_rate_ - carried_rate_;
+  return entry != carriers_.end() && load > limits_.gateway_budget + kRoundingMargin ? &entry->second : nullptr;
 }
 
 bool FeedBudget::has_room_for_copy(FeedKey feed) const {

@@ -26,6 +26,8 @@ class FeedBudget {
   bool has_room(FeedKey feed, PeerId edge) const;
   // The edges that carry `feed`, if the gateways have no room for a further copy of it. Otherwise null.
   const std::set<PeerId>* find_eligible_edges(FeedKey feed) const;
+  // The same if a further copy would take the room of a feed that the region does not carry yet.
+  const std::set<PeerId>* find_preferred_edges(FeedKey feed) const;
 
  private:
   struct Grant {
@@ -44,6 +46,8 @@ class FeedBudget {
   std::map<FeedKey, std::set<PeerId>> carriers_;
   std::vector<DataRate> source_loads_;  // One for each of limits_.sources.
   DataRate gateway_load_;
+  DataRate carried_rate_;   // The part of gateway_load_ that the first copies make.
+  DataRate declared_rate_;  // Of all feeds.
   Instant update_time_ = kLongAgo;
 };
 

@@ -31,16 +31,20 @@ bool is_installed(Instant now, const EdgeView& edge) {
   return edge.has_reported() ? now - edge.report_time < kReserveRenewalTime : now < edge.unaccounted_until;
 }
 
-// Whether `load` fits with its headers. The part that no report shows yet is taken to be like the rest.
-Denial check_headers(const RegionTotals& totals, DataRate load, bool has_unmeasured_feed) {
+// Whether `load`, which includes `request`, fits with its headers. The part that no report shows yet is taken to have
+// payloads like the rest, in subscriptions like `request` or larger ones.
+Denial check_headers(const RegionTotals& totals, DataRate load, const BudgetRequest& request) {
   const double scale = totals.reported_load > DataRate{} ? load / totals.reported_load : 0;
   const DataRate wire_load = load + totals.header_load * scale;
   if (wire_load > totals.budget * (kMaxWireFill / kBudgetFill)) return Denial::kUplinkSaturated;
-  const DataRate message_load = kSubscriptionMessageRate * (static_cast<double>(totals.subscription_count) * scale);
+  const auto reported_count = static_cast<double>(totals.subscription_count);
+  const double count = std::min(reported_count * scale,
+                                reported_count + std::max(load - totals.reported_load, DataRate{}) / request.bitrate);
+  const DataRate message_load = kSubscriptionMessageRate * count;
   if (wire_load + message_load > totals.budget * (kMaxMediaFill / kBudgetFill)) return Denial::kUplinkSaturated;
   // A feed that is off the air must fit once it starts. Only headers that have been measured get a reserve.
   // Another feed may be on the air, so the guess refuses it only if the uplinks could not carry both.
-  const double max_fill = has_unmeasured_feed ? kMaxWireFill : kMaxMediaFill;
+  const double max_fill = request.has_unmeasured_feed ? kMaxWireFill : kMaxMediaFill;
   const DataRate unmeasured_load = scale > 0 ? totals.unmeasured_load * scale : totals.load;
   return wire_load + get_header_load(unmeasured_load, kSmallPayloadBytes) > totals.serving_rate * max_fill
              ? Denial::kCapacityUnconfirmed
@@ -231,8 +235,7 @@ Denial RegionView::check_budget(Instant now, const RegionTotals& totals, const B
   const DataRate room = get_budget(now, totals, request.bitrate) - load + DataRate{1};
   if (request.bitrate > room) return Denial::kRegionFull;
   if (request.priority < totals.waiting_priority) return Denial::kHigherPriorityWaiting;
-  if (const Denial denial = check_headers(totals, load + request.bitrate, request.has_unmeasured_feed);
-      denial != Denial::kNone)
+  if (const Denial denial = check_headers(totals, load + request.bitrate, request); denial != Denial::kNone)
     return denial;
   if (request.bitrate > room - totals.unaccounted_load) return Denial::kCapacityUnconfirmed;
   return request.max_subscriptions > 0 && totals.has_unknown_claims ? Denial::kCapacityUnconfirmed : Denial::kNone;
