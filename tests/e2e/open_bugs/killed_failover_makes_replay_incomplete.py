@@ -1,6 +1,6 @@
 """A replay that has every payload of the main encoder, across an exact takeover, exits with 0.
 
-Both publishers have both encoders. The active one loses the main encoder, and is killed before it changes to the backup.
+Both publishers have both encoders. The active one loses the main encoder, and is killed before it switches.
 With --control, it keeps the main encoder until it is killed.
 """
 

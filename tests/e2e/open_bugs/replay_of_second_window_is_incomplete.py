@@ -1,6 +1,7 @@
 """A complete replay of a holder's second window exits with 0.
 
-Each match has its own publisher run, which starts inside the window. With --control, the holder has one window for both.
+Each match has its own publisher run, which starts inside the window.
+With --control, the holder has one window for both.
 """
 
 import socket

@@ -27,7 +27,7 @@ BUGS = {
     "switch_during_delay_change_pauses_output": "a switch is scheduled by a slot, which a change of the delay moves",
     "failed_recording_blocks_site_restart": "only an output that has failed in this process may fail to open",
     "shedding_gateways_lose_packets_of_other_feeds": "feeds miss packets while they move between full gateways",
-    "killed_failover_makes_replay_incomplete": "input that was written ahead is saved although a standby has covered it",
+    "killed_failover_makes_replay_incomplete": "written-ahead input is saved although a standby has covered it",
     "replay_of_second_window_is_incomplete": "an epoch before the listed period of the grant counts as unknown",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
