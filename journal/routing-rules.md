@@ -25,11 +25,11 @@ for each feed, in relays and subscribers alike.
 | An edge's failover moves no subscriber | The edge reports a failing gateway link only after a failure timeout, or once the feed is late or it has no healthy link |
 | An edge hides only faults that its siblings share | It reports a failing chain if only its own link rules out a gateway with a good one |
 | A move waits only while it can afford to | A node waits a moment for its upstream to recover, unless that has no supply and the margin is below three round trips of the next chain |
-| A guess does not outrank a test | A gateway's late feed leaves an untested replacement of a faulty source as soon as another has passed its test |
+| A guess does not outrank a test | A gateway's late feed leaves an untested replacement of a faulty source as soon as one that link state prefers has passed its test |
 | Narrow paths limit duplicates, not the only copy | A gateway whose late feed receives nothing queries over narrow paths too |
 | An intermittent fault is one fault | While a relay's overdue feed searches, the waits before a move count from the first occurrence. Three interruptions that exceed a fifth of the delay together fail a link |
 | A hedge does not copy the source | Unless the link to the source has a penalty, no hedge runs at a node whose chain contains that source. An edge awaits the offer |
-| A stall is no failure | Between relays, silence within a fifth of the delay per delay adds no damping. After one, all links of the node wait out the next |
+| A stall is no failure | Between relays, silence within a fifth of the delay per delay adds no damping. After one, all links of the node wait out the next, unless their feeds are late |
 | Full uplinks cause no change of the ingest | An idle ingest offers a failing chain for one delay after its own link has queued behind a publisher that reports narrow uplinks |
 | A venue's link carries one hedge | A gateway whose source is the one that pulls from the venue leaves hedges at an ingest to that one |
 | A venue's uplink carries no copy for a gateway that has lost its ingest | Once the publisher reports a narrow uplink, an ingest stops pulling for a gateway whose report is overdue by a fifth of the delay |

@@ -12,7 +12,7 @@ preference makes relays agree, so whatever overrides that order scatters them.
 |---|---|
 | A gateway reports `kOverloaded` for 0.5 s after any stall or pause, and one such message held it down for 15 s. On hosts with steal, nearly all gateways were held down | Between relays, only an overload of 1 s counts. It has a `FlapDamper`: 2 s at first, and up to 32 s if it recurs |
 | Each silence of 250 ms counted as a failure, although a healthy path may have 500 ms. Recurring stalls doubled the hold-down, and made the link suspect | `InterruptionBudget`. Silence within it is not damped |
-| Each stall moved all feeds of the gateway | After a stall on any link, a relay waits for 1.25 times its length on all, within each link's budget, for 12 delays |
+| Each stall moved all feeds of the gateway | After a stall on any link, a relay waits for 1.25 times its length on all, within each link's budget, for 12 delays. A link with a late feed does not |
 | After an outage, each late edge hedged at up to three siblings, which all copied from the edge's own source | No hedge at a node whose chain contains the source, unless the link to the source has a penalty |
 
 Two regions of five gateways and six edges, and ten feeds. Every gateway stalls for 350 ms in each 5 s, one per region pauses for 3 s,
@@ -22,7 +22,12 @@ and all paths are cut for 1.7 s at 19 s. Means of the samples from 21 to 36 s, s
 |---|---|---|---|
 | Before | 39.2 | 46.9 | 4.94 |
 | The first three fixes, with the stall measured per link | 33.1 | 35.2 | 3.87 |
-| All | 28.9 | 35.0 | 3.51 |
+| All, but late feeds wait too | 28.9 | 35.0 | 3.51 |
+| Feeds under three quarters of the delay do not wait | 31.4 | 39.2 | 3.90 |
+| **All:** feeds under three fifths do not wait | 31.3 | 35.1 | 3.65 |
+
+The version in which late feeds wait was a regression. In `narrow-paths` 4, a cut of 0.4 s counted as a stall, and a gateway with 768 ms left
+then waited 467 ms for a dead sibling. 4 of 12 further seeds failed, against 0 before and 0 now.
 
 **Tests.** `UpstreamStallTest.*`, `AnEdgeDoesNotHedgeAtAGatewayThatCopiesFromItsSource` and `CopiesMergeAfterAnOutageAlthoughTheGatewaysKeepStalling`.
 

@@ -95,6 +95,10 @@ bool RangeScheduler::may_move(const Review& review, const SourceRating* current,
   }
   if (!has_proof_of_supply(review, other) && !may_guess(review, *current, other)) return false;
   if (fault_since_ == kNever) return is_preferred(review, *current, other);
+  // A guess on the better route delivers sooner than a detour that has yet to be requested.
+  if (relies_on_guess() && current->penalty == Offer::kUntested && other.candidate > current->candidate &&
+      review.now - assignment_time_ < get_delay() / 3)
+    return false;
   // An offer that was sent before the fault may depend on what has failed.
   const bool is_peer = other.candidate->group == current->candidate->group;
   if (!is_peer && review.now - first_fault_time_ < other.state.round_trip * 2 / 3) return false;

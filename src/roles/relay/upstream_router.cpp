@@ -246,7 +246,7 @@ Instant UpstreamRouter::review(Instant now, bool& has_health_changed) {
   for (const auto& [name, upstream] : upstreams_)
     longest_stall = std::max(longest_stall, upstream->get_link().get_longest_stall(now));
   for (const auto& [name, upstream] : upstreams_) {
-    upstream->get_link().set_stall_timeout(longest_stall * 5 / 4);
+    upstream->get_link().set_stall_timeout(now, longest_stall * 5 / 4);
     upstream->get_link().set_competing(is_competing_);
     if (!upstream->review_health(now)) continue;
     has_health_changed = true;

@@ -48,8 +48,9 @@ class LinkReceiver final : public FeedSource, public MediaFilter {
   // in InterruptionBudget, and the catch-up after it then cause no lasting hold-down.
   void tolerate_stalls() { tolerates_stalls_ = true; }
   Duration get_longest_stall(Instant now) const { return interruptions_.get_longest_stall(now, delay_); }
-  // A silence of up to `duration` is no failure while it is within the link's InterruptionBudget.
-  void set_stall_timeout(Duration duration) { stall_timeout_ = duration; }
+  // A silence of up to `duration` is no failure while it is within the link's InterruptionBudget, unless a feed of
+  // the link was late when it began. Call it regularly.
+  void set_stall_timeout(Instant now, Duration duration);
   void set_damping(bool damps) { damps_ = damps; }
   void set_in_large_mesh(bool is_in_large_mesh) { is_in_large_mesh_ = is_in_large_mesh; }
   // While control messages may be what overloads the upstream or the network, the link waits longer for answers, and

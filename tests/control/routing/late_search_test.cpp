@@ -71,6 +71,10 @@ TEST(LateSearchTest, ATestedSourceReplacesAGuessThatIsStillUntested) {
   ASSERT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
   fixture.sources[2].offer.penalty = 0;
   fixture.run_for(kDelay / 25);
+  // It does so only if link state prefers it too.
+  ASSERT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[1]);
+  std::swap(fixture.candidates[1], fixture.candidates[2]);
+  fixture.run_for(kDelay / 25);
   EXPECT_EQ(fixture.scheduler.get_current_source(), &fixture.sources[2]);
   EXPECT_FALSE(fixture.sources[1].is_live());
 }

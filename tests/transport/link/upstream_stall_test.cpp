@@ -29,6 +29,11 @@ class UpstreamStallTest : public testing::Test, protected TestRelay {
       receive_progress(progress);
     }
   }
+  // `margin` is that of the feed's oldest missing packet.
+  void set_stall_timeout(Duration margin) {
+    feed.demand.first_slot = now + margin;
+    upstream.set_stall_timeout(now, kDelay);
+  }
   SourceState get_state() const { return upstream.get_state(now, feed); }
 };
 
@@ -47,7 +52,7 @@ TEST_F(UpstreamStallTest, RecurringStallsCauseNoLastingHoldDown) {
 }
 
 TEST_F(UpstreamStallTest, TheStallTimeoutAppliesOnlyWithinTheBudget) {
-  upstream.set_stall_timeout(kDelay);
+  set_stall_timeout(kDelay);
   run_for(kStall);
   EXPECT_FALSE(get_state().is_down);
   EXPECT_FALSE(get_state().is_failing);
@@ -59,6 +64,15 @@ TEST_F(UpstreamStallTest, TheStallTimeoutAppliesOnlyWithinTheBudget) {
 
   receive_for(2 * kDelay);
   run_for(kDelay / 5 + 1ms);
+  EXPECT_TRUE(get_state().is_down);
+}
+
+TEST_F(UpstreamStallTest, ALateFeedWaitsOutNoStall) {
+  publish_packets(1);
+  published_end += 10;
+  receive_for(kDelay / 2);
+  set_stall_timeout(kDelay / 2);
+  run_for(kStall);
   EXPECT_TRUE(get_state().is_down);
 }
 
@@ -75,7 +89,7 @@ TEST_F(UpstreamStallTest, ALinkFailsBetweenInterruptionsThatExceedTheBudgetToget
 }
 
 TEST_F(UpstreamStallTest, AnUpstreamThatEchoesNothingIsNotStalled) {
-  upstream.set_stall_timeout(kDelay);
+  set_stall_timeout(kDelay);
   for (const Instant end_time = now + kDelay / 2; now < end_time;) {
     run_for(20ms);
     LinkProgress progress = make_progress();
