@@ -189,8 +189,10 @@ void StandbyMonitor::add_checkpoint(Checkpoint checkpoint, Duration delay) {
   const Instant oldest_time =
       std::clamp(active_->heard_time, view_time_ - aligner_.get_input_lag(), view_time_) - delay;
   // After a pause of the encoder, an expired checkpoint can be the only one before packets that the gateways lack.
+  // That of the epoch's start precedes no pause: a standby that has just made contact gets it before the newest one.
   const auto is_replaced_by = [&](const Checkpoint& next) {
-    return next.time < oldest_time || !coverage_ || coverage_->epoch != next.epoch || is_safe_cut(next, delay);
+    return next.time < oldest_time || !checkpoints_.front().payload_hash || !coverage_ ||
+           coverage_->epoch != next.epoch || is_safe_cut(next, delay);
   };
   while (checkpoints_.size() > 1 && checkpoints_.front().time < oldest_time && is_replaced_by(checkpoints_[1]))
     checkpoints_.pop_front();
