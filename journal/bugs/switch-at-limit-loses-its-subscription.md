@@ -11,4 +11,6 @@ stayed without packets. In a second case, a failed recording of the old feed kep
 
 **Test.** `test_a_switch_at_the_subscription_limit_precedes_waiting_and_failed_outputs`.
 
+A model-run tester of this fix found that a closed output stayed closed although the site had meanwhile got its feed for a new one. It now opens then (`open_bugs/deferred_output_misses_received_feed.py`).
+
 **Cost.** Those outputs report `refused` once more. Another process of the same holder can still take the subscription.

@@ -35,6 +35,7 @@ BUGS = {
 FIXED_BUGS = [
     "copies_exhaust_gateway_budget",
     "copy_request_blocks_queue",
+    "deferred_output_misses_received_feed",
     "edges_without_gateways_ignore_priority_order",
     "ended_matches_keep_their_bandwidth_at_ingests",
     "head_of_queue_loses_its_position",
