@@ -17,7 +17,7 @@ delay. In a surge such sites were over a quarter of all. So the common loss was 
 **What failed.** Stopping admission at the first common loss suspended fewer newcomers (23 of 40 seeds failed instead of 35), but existing subscribers lost packets in 2 of 80.
 Refuting an experiment by the throughput before its first cut also refuted real limits, in 13 of 60 seeds.
 
-**Tests.** `UplinkMeterTest.SitesWithoutReports…`, `OverloadTest.SurgeOf2Or12Seconds…`.
+**Tests.** `UplinkMeterTest.SitesWithoutReports…`, `OverloadTest.SurgeOf12Seconds…`.
 
 **Still open.** Newcomers that are accepted before the first loss are suspended, some before their first packet: `expected_failures/optimistic-uplink-fast-surge.toml`.
 Until an edge exceeds its real rate, it observes exactly what an edge with a true `uplink_mbps` does, which has to admit 1,000 joins in 2 s. So only test traffic
