@@ -17,3 +17,6 @@ Of 19 seeds, one missed one packet. With a rate of 10.5 Mbit/s, one feed in nine
 **Cost.** An upstream outage of over a second looks the same, so shed feeds resume for its duration.
 
 **Still open.** An edge counts its subscriptions by their declared bitrates, on the air or not.
+
+**Still open.** Seed 1000001 of that scenario is an expected failure since the wire's timing changed: the first feed misses 12 packets stamped 2.8 s after the second ingest's crash, long before any match ends.
+That is the loss of the kept feeds while a relay that is only just too slow begins to shed.

@@ -29,6 +29,7 @@ BUGS = {
     "shedding_gateways_lose_packets_of_other_feeds": "feeds miss packets while they move between full gateways",
     "killed_failover_makes_replay_incomplete": "written-ahead input is saved although a standby has covered it",
     "replay_of_second_window_is_incomplete": "an epoch before the listed period of the grant counts as unknown",
+    "gateway_outage_suspends_admitted": "a subscriber that searches displaces the newest one of a full edge",
     "crashed_piped_encoder_counts_as_off_air": "the end of a pipe counts as the end of the match",
     "killed_subscriber_is_billed_short": "a subscriber's totals exist only in its periodic reports",
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/lab/simulate/test_simulation.h"
 
 namespace feedrelay::lab {
