@@ -92,3 +92,8 @@ The last machines either stalled thousands of times, or had outputs that a relay
 | cut | 111 × 6 client | 33 / 76 / 90 | 6 / 14 / 3 / 15 / 0 / 60 | 9 / 5 / 6 | 16 / 0 | 424 / 681 | 0 / 2 |
 
 The machines mostly wait for the next frame. The product takes 8 to 12% of the relays' cores, and the tunnel more than that.
+
+## The question for a second run
+
+Do sites with steal now lose only their stalls, do the gateways' copies close, and is an SRT caller on time after 10 s? Has a change of admission or failover made anything worse?
+Only a hypervisor's steal shows the first, and the 27 machines of the rehearsal had none, so the run repeats the same plan on 256.
