@@ -45,7 +45,7 @@ def translate_feed(plan: Plan, record: Record, feed: Feed) -> None:
     starts = find_epoch_starts([record.entries[name] for name in subscriptions])
     for subject in [feed.name, *subscriptions, *(item.name for item in plan.replays if item.feed == feed.name)]:
         for event in (entry["event"] for entry in record.find_entries(subject, "event")):
-            if "first_sequence" in event and event["epoch"] in starts and event["epoch"] not in stream_epochs.values():
+            if "last_sequence" in event and event["epoch"] in starts and event["epoch"] not in stream_epochs.values():
                 stream, offset = starts[event["epoch"]]
                 event["epoch"] = stream_epochs[stream]
                 event["first_sequence"] += offset
