@@ -97,3 +97,32 @@ The machines mostly wait for the next frame. The product takes 8 to 12% of the r
 
 Do sites with steal now lose only their stalls, do the gateways' copies close, and is an SRT caller on time after 10 s? Has a change of admission or failover made anything worse?
 Only a hypervisor's steal shows the first, and the 27 machines of the rehearsal had none, so the run repeats the same plan on 256.
+
+## The second run did not follow the plan
+
+**It missed 22% of the owed packets, and answers none of the questions.** The build was `e2ce0736`. The copy of the tree failed on three machines, and I had scheduled the start without checking it.
+The start waited for the copy and came 51 s late, so all nodes, all feeds and nearly all 15,000 requests began at once. One edge never ran. The median steal was 2 to 6% by role, and the worst 63%.
+
+| Packets | Count |
+|---|---|
+| On time | 1,439,406,869 |
+| Missed | 409,540,509 |
+| Of those, in 17,635 suspensions for `uplink_saturated` | 377.2 million |
+| In 2,216 suspensions for `receiver_saturated`, nearly all on two machines with 63 and 41% steal | 19.4 million |
+| In suspensions for `cpu_saturated` or `edge_full` | 2.3 million |
+| In a stall of the receiver's machine | 1.6 million |
+| At SRT callers | 0.5 million |
+| Otherwise | 8.6 million |
+| Late: in a stall, at SRT callers, otherwise | 18,471; 923; 88 |
+
+14,618 requests were admitted, and 11,953 had waited as `cpu_saturated`, which the checker counts as a false reason. All 9,086,171 published packets were replayed intact, and saving took at most 4.1 s.
+Killed publishers had not saved 21,399 packets of up to 2 s before their death.
+
+The mistake showed three faults.
+
+- **A cold start at full load does not recover.** The simultaneous joins scattered each feed over the edges. Their input was 24 to 25 Gbit/s, against 12 to 13 at the first run's peak and a least of 5.7.
+  The gateways sent 41 Gbit/s in place of 26, so the tunnels were full from 54 s on, and the copies never merged. There was no control run, so it is unknown whether `9fda80bf` does the same. No test reproduces it yet.
+- Sites with over 40% steal still suspend feeds. The cause is not traced. The [fix](bugs/steal-counts-as-a-sites-load.md) covers the CPU's load, but not stalls that look like a slow link.
+- The checker crashed on `tail_unknown`, which has no last sequence number. That is fixed.
+
+Next time, copy the tree in a step of its own, and fix the start time only after every machine has confirmed it.

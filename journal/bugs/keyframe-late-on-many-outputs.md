@@ -2,7 +2,7 @@
 
 **Found by** [the surge on separate machines](../time-table-on-machines.md). Sites with 25 to 40 outputs of one feed reported about 30,000 packets as `host_late`, all at keyframes.
 
-**Cause.** The [pool](../shared-release-threads.md) spreads a burst over the cores by feed. So one thread decrypted and wrote a keyframe for every output, up to 13,400 datagrams in 18 ms, while the other cores were idle.
+**Cause.** The [pool of release threads](../shared-release-threads.md) spreads a burst over the cores by feed. So one thread decrypted and wrote a keyframe for every output, up to 13,400 datagrams in 18 ms, while the other cores were idle.
 
 **Fix.** Each output of a release is a task of `LoopPool::run_tasks`. The feed's thread runs them in order. The threads that join a pool after 2 ms of work take those that have not started, so an ordinary frame wakes nobody.
 
