@@ -96,7 +96,7 @@ class BillingCheck {
       check_totals(log, *totals);
       std::vector<json> gaps;
       std::ranges::copy_if(report.at("gaps"), std::back_inserter(gaps),
-                           [&](const json& gap) { return gap.at("client") == log.client; });
+                           [&client = log.client](const json& gap) { return gap.at("client") == client; });
       if (totals->at("provisional").get<bool>()) continue;
       for (const json& gap : gaps) check_cause(log, gap);
       check_missed_slots(log, world_.record.get_feed(plan_.subscriptions[subscription_index].feed), gaps);
